@@ -28,15 +28,17 @@ def expanded(path: str | os.PathLike[str]) -> Path:
     return Path(os.path.expanduser(path))
 
 
-def destination(path: str | os.PathLike[str]) -> Path:
-    """Where to write an output. Call it before the work that makes the output."""
-    # pathlib has already made "s3:/a" of "s3://a", if the address went through it.
-    if address := re.match(r"([A-Za-z][\w+.-]+):/+(.*)", os.fspath(path), re.DOTALL):
-        raise Refused(
-            f"Can't write {address[1]}://{address[2]}: only a run can be written to a bucket. "
-            "Name a path on a disk, and copy the output from there."
-        )
+def disk_path(path: str | os.PathLike[str]) -> Path:
+    """A file that can't be in a bucket."""
+    if url := address(path):
+        raise Refused(f"Can't use {url} here. Name a path on a disk.")
     return expanded(path)
+
+
+def address(path: str | os.PathLike[str]) -> str | None:
+    """The address that `path` is, if any. pathlib may have made "s3:/a" of "s3://a"."""
+    found = re.match(r"([A-Za-z][\w+.-]+):/+(.*)", os.fspath(path), re.DOTALL)
+    return found and f"{found[1]}://{found[2]}"
 
 
 @contextmanager
@@ -132,7 +134,7 @@ class Output:
         # own. So not even a kill between two renames leaves what a reader would take for whole.
         earlier = [path for path in (main, *others) if path.is_symlink() or path.is_file()]
         if earlier and not self._overwrite:
-            raise _written_meanwhile(earlier[0])
+            raise written_meanwhile(earlier[0])
         moves = [(path, self._hidden(path, "old")) for path in earlier]
         moves += [(self._hidden(path, "partial"), path) for path in others if path in self._files]
         moves.append((self._hidden(main, "partial"), main))
@@ -175,11 +177,11 @@ def _move_to_a_free_name(source: Path, target: Path) -> None:
         if not os.path.lexists(target):
             source.replace(target)
         elif not target.samefile(source):  # NFS may send a request again that has succeeded.
-            raise _written_meanwhile(target) from None
+            raise written_meanwhile(target) from None
     _discard(source)
 
 
-def _written_meanwhile(path: Path) -> Refused:
+def written_meanwhile(path: object) -> Refused:
     return Refused(
         f"{path} exists: another command wrote it while this one ran, and it stays as it is. "
         "Choose another name, or pass --overwrite."
@@ -206,7 +208,6 @@ def whole_output(main: Path, overwrite: bool = True) -> Iterator[Output]:
 @contextmanager
 def written(path: Path) -> Iterator[BinaryIO]:
     """A file to write, which takes the name `path` once it is complete and on the disk."""
-    path = destination(path)
     with whole_output(path) as output:
         yield output.open(path)
 

@@ -1,4 +1,6 @@
-"""An output that is addressed to a bucket is refused before any work."""
+"""An output at an address that can't take it is refused before any work."""
+
+from itertools import product
 
 import pytest
 from click.testing import CliRunner
@@ -17,14 +19,19 @@ CALLS = {
 }
 
 
-@pytest.mark.parametrize("address", ["s3://bucket/out", "az://box/out", "gs://bucket/out"])
-@pytest.mark.parametrize("line", CALLS)
+CASES = [
+    *product(CALLS, ["az://box/out", "gs://bucket/out"]),
+    *product([line for line in CALLS if "job.toml" in line], ["s3://bucket/out"]),
+]
+
+
+@pytest.mark.parametrize(("line", "address"), CASES)
 def test_an_address_never_becomes_a_folder(line, address, tmp_path, monkeypatch):
     (tmp_path / "text.txt").write_text("some text")
     (here := tmp_path / "here").mkdir()
     monkeypatch.chdir(here)
     result = CliRunner().invoke(main, line.format(address).split())
-    assert result.exit_code == 2 and f"Can't write {address}" in result.output
-    with pytest.raises(samebits.Refused, match=f"Can't write {address}"):
+    assert result.exit_code == 2 and f"Can't use {address}" in result.output
+    with pytest.raises(samebits.Refused, match=f"Can't use {address}"):
         CALLS[line](address)
     assert not list(here.iterdir())

@@ -233,7 +233,7 @@ def test_a_wrong_name_or_key_is_refused(upload, monkeypatch):
         Tokens(f"{url}/t*.npy", seq=8, vocab=256)
     with pytest.raises(Refused, match="doesn't exist"):
         Tokens("s3://absent/t.npy", seq=8, vocab=256)
-    with pytest.raises(Refused, match="Only token files"):
+    with pytest.raises(Refused, match=f"No file matches {url}/a.jsonl"):
         samebits.prepare(f"{url}/a.jsonl", "unused.npy")
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "another-dummy")
     with pytest.raises(Refused, match="denied access"):

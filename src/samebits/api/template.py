@@ -4,14 +4,14 @@ from importlib import resources
 from os import PathLike
 
 from samebits.errors import Refused
-from samebits.userfiles import destination
+from samebits.userfiles import disk_path
 
 
 def init(path: str | PathLike[str] = "samebits.toml") -> None:
     """Write a commented config to `path`, which must not exist."""
     template = resources.files(__package__).joinpath("template.toml").read_bytes()
     try:
-        with open(destination(path), "xb") as file:
+        with open(disk_path(path), "xb") as file:
             file.write(template)
     except OSError as error:
         raise Refused(f"Can't write {path}: {error.strerror}. Give another path.") from None

@@ -22,7 +22,7 @@ from typing import Any, Self
 from samebits.errors import Refused, SamebitsError
 from samebits.results.record import StepRecord
 from samebits.store.log.run_log import RunLog
-from samebits.userfiles import destination
+from samebits.userfiles import disk_path
 
 _RETRY_SECONDS = 1.0
 _CLOSE_SECONDS = 3.0
@@ -56,7 +56,7 @@ class TensorBoard:
     def __init__(
         self, folder: str | PathLike[str], *, warn: Callable[[str], object] = warnings.warn
     ) -> None:
-        self._folder, self._warn = destination(folder).absolute(), warn
+        self._folder, self._warn = disk_path(folder).absolute(), warn
         self._files = _EventFiles(self._folder)
         # Steps, voids by their last step, and None before a step that can't be late.
         self._pending: deque[StepRecord | int | None] = deque(maxlen=_MOST_PENDING)

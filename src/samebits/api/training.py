@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator
 from contextlib import nullcontext, suppress
 from functools import partial
 from os import PathLike, fspath
-from os.path import isfile
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -23,6 +22,8 @@ from samebits.compat.callers_rows import with_the_runs_rows
 from samebits.compat.old_names import require_the_suspected_name
 from samebits.compat.old_rows import require_the_runs_rows
 from samebits.config import Cluster, Overrides, Settings
+from samebits.data.bucket import file_at
+from samebits.data.downloads import on_disk
 from samebits.data.memo import afresh, confirmed
 from samebits.errors import Damaged, Unavailable
 from samebits.history.interject import interject
@@ -237,8 +238,8 @@ def recorded_sources(run: str | PathLike[str], timeout: float) -> config.Table:
 def _given_tables(job: object, overrides: Overrides) -> config.Table:
     # This is a second reading, which would use up a pipe or an iterator.
     overrides = () if isinstance(overrides, Iterator) else overrides
-    if isinstance(job, str | PathLike) and isfile(job):
-        return config.read_tables(Path(job), overrides)
+    if isinstance(job, str | PathLike) and file_at(job).is_file():
+        return config.read_tables(on_disk(job), overrides)
     return config.override({}, overrides)
 
 

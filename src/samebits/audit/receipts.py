@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from samebits.audit.inputs import Difference
+from samebits.data.downloads import on_disk
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.store.log.entries import Hash, Number, Rewound, RunState
@@ -15,7 +16,7 @@ from samebits.store.log.records import Record
 from samebits.store.log.steps import committed
 from samebits.store.log.survey import last_good_state
 from samebits.text import printable
-from samebits.userfiles import expanded, read_text
+from samebits.userfiles import read_text
 
 MOST_MIB = 16
 
@@ -106,7 +107,7 @@ def in_words(steps: Sequence[StepRange], most: int = 40) -> str:
 
 def read_receipt(path: str | PathLike[str]) -> Replay:
     try:
-        return msgspec.json.decode(read_text(expanded(path), MOST_MIB), type=Replay)
+        return msgspec.json.decode(read_text(on_disk(path), MOST_MIB), type=Replay)
     except (msgspec.DecodeError, RecursionError) as error:
         raise Refused(
             printable(f"{path} is not a receipt: {error}. `samebits replay RUN --json` prints one.")

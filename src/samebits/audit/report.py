@@ -3,7 +3,6 @@
 import re
 from collections.abc import Sequence
 from os import PathLike, fspath
-from pathlib import Path
 
 import msgspec
 
@@ -11,9 +10,10 @@ from samebits.audit.facts import Report, gather
 from samebits.audit.page import render
 from samebits.audit.receipts import Replay, read_receipt
 from samebits.audit.status import Run
+from samebits.data.bucket import File, opened
+from samebits.data.outputs import destination, whole_output
 from samebits.errors import Refused
 from samebits.text import printable
-from samebits.userfiles import destination, opened, whole_output
 
 _PAGE_MARK = re.compile(rb"<!doctype html>\n<html .*? \xc2\xb7 samebits</title>", re.DOTALL)
 _JSON_MARK = re.compile(rb'\{"url":".*?","written":[\d.]+,"store_format":')
@@ -57,7 +57,7 @@ def report(
     return facts
 
 
-def _require_replaceable(path: Path, mark: re.Pattern[bytes]) -> None:
+def _require_replaceable(path: File, mark: re.Pattern[bytes]) -> None:
     if not path.is_file():
         return
     with opened(path) as file:

@@ -11,11 +11,11 @@ from typing import Any, NamedTuple
 import msgspec
 
 from samebits.audit.status import Run
+from samebits.data.outputs import destination, whole_output
 from samebits.errors import Refused
 from samebits.store.log.run_log import RunLog
 from samebits.store.traces import RankTrace, Traces
 from samebits.system.timeline import TICK, Recording
-from samebits.userfiles import destination, written
 
 Json = dict[str, Any]
 
@@ -63,7 +63,8 @@ def trace(
     # The first pass keeps a few numbers for each host, and the second writes as it reads.
     times, clocks = zip(*map(_summary, _by_host(traces)), strict=True)
     if path is not None:
-        with written(path) as file:
+        with whole_output(path) as output:
+            file = output.open(path)
             file.write(b'{"traceEvents":[')
             for index, event in enumerate(_events(traces, _shifts(clocks))):
                 file.write(b"," * bool(index) + msgspec.json.encode(event))

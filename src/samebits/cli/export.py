@@ -8,7 +8,7 @@ import click
 from samebits.audit.inputs import from_script
 from samebits.cli import model_options
 from samebits.cli.bar import progress
-from samebits.cli.options import FILE
+from samebits.cli.options import DISK_FILE, FOLDER
 from samebits.interop.export.export import export
 
 
@@ -21,7 +21,7 @@ def _steps(context: click.Context, option: click.Parameter, text: str | None) ->
 
 @click.command()
 @click.argument("run")
-@click.argument("out_dir", type=click.Path(path_type=Path))
+@click.argument("out_dir", type=FOLDER)
 @model_options.step
 @click.option(
     "--average", metavar="STEPS", callback=_steps, help="Write the mean of these, as in 80,90,100."
@@ -34,7 +34,7 @@ def _steps(context: click.Context, option: click.Parameter, text: str | None) ->
 @click.option("--overwrite", is_flag=True, help="Replace the model in a folder that is not empty.")
 @click.option(
     "--script",
-    type=FILE,
+    type=DISK_FILE,
     help="Run this Python file, and compare the export on the `job` or `data` it sets.",
 )
 @click.option(
@@ -42,7 +42,7 @@ def _steps(context: click.Context, option: click.Parameter, text: str | None) ->
     metavar="NAME",
     help="Skip the comparison with transformers. Name your own class, or transformers.NAME.",
 )
-def command(run: str, out_dir: Path, script: Path | None, **options: Any) -> None:
+def command(run: str, out_dir: Path | str, script: Path | None, **options: Any) -> None:
     """Write a run's weights as a folder that transformers loads.
 
     For the weights before step 1, pass --step 0, or a config in place of RUN.
@@ -54,6 +54,6 @@ def command(run: str, out_dir: Path, script: Path | None, **options: Any) -> Non
         done = export(run, out_dir, on_progress=on_progress, **options)
     steps = ", ".join(map(str, sorted(options["average"])))
     what = f"the mean of steps {steps}" if steps else f"step {done.step}"
-    click.echo(f"Wrote {what} to {out_dir}: {', '.join(p.name for p in done.files)}.")
+    click.echo(f"Wrote {what} to {out_dir}: {', '.join(Path(x).name for x in done.files)}.")
     for note in done.notes:
         click.echo(note)

@@ -6,8 +6,27 @@ from typing import Any
 
 import click
 
+from samebits.userfiles import address as address_in
+from samebits.userfiles import disk_path
+
+
+class _PathOrAddress(click.Path):
+    """An address stays text, since a `Path` would drop one of its slashes."""
+
+    def convert(self, value: Any, *context: Any) -> Any:
+        return address_in(value) or super().convert(value, *context)
+
+
+class _DiskPath(click.Path):
+    def convert(self, value: Any, *context: Any) -> Any:
+        disk_path(value)
+        return super().convert(value, *context)
+
+
 COUNT = click.IntRange(min=1)
-FILE = click.Path(dir_okay=False, path_type=Path)
+FILE = _PathOrAddress(dir_okay=False, path_type=Path)
+FOLDER = _PathOrAddress(path_type=Path)
+DISK_FILE = _DiskPath(dir_okay=False, path_type=Path)  # such as code or a secret
 
 
 def once(name: str, **details: Any) -> Callable[[Callable[..., None]], Callable[..., None]]:
@@ -45,7 +64,7 @@ address = click.option(
 )
 secret_file = click.option(
     "--secret-file",
-    type=FILE,
+    type=DISK_FILE,
     help="A file with the secret that hosts prove. [default: one kept in the store]",
 )
 plain = click.option(

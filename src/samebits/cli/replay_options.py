@@ -32,7 +32,7 @@ def inputs(command: Command) -> Command:
     )
     @options.once(
         "--script",
-        type=options.FILE,
+        type=options.DISK_FILE,
         help="Run this Python file, and use the `job` or `data` it sets.",
     )
     @options.overrides

@@ -9,6 +9,7 @@ from samebits.audit.receipts import in_words
 from samebits.audit.report import report
 from samebits.cli import options
 from samebits.cli.verify import require_proven
+from samebits.data.bucket import file_at
 from samebits.errors import Damaged, Diverged, Refused
 from samebits.text import printable
 
@@ -28,13 +29,15 @@ from samebits.text import printable
 @click.option("--checkpoints", is_flag=True, help="Verify every byte of the checkpoints too.")
 @options.head
 @options.parents
-def command(run: str, out: Path, **rest: Any) -> None:
+def command(run: str, out: Path | str, **rest: Any) -> None:
     """Verify RUN's log, and write one self-contained HTML page and the same facts as JSON.
 
     RECEIPTS are files that `replay --json` printed.
     """
     facts = report(run, out, **rest)
-    click.echo(f"Wrote {out} and {out.with_suffix('.json')}.\nhead {facts.verification.head}")
+    click.echo(
+        f"Wrote {out} and {file_at(out).with_suffix('.json')}.\nhead {facts.verification.head}"
+    )
     if facts.audits.receipts:
         click.echo(f"Steps that no receipt covers: {in_words(facts.audits.not_recomputed)}")
     if problems := facts.verification.problems:

@@ -9,6 +9,8 @@ import msgspec
 
 from samebits.cli import model_options
 from samebits.cli.bar import progress
+from samebits.cli.options import FILE
+from samebits.data.bucket import file_at
 from samebits.data.text.documents import Passage, passages
 from samebits.errors import Refused
 from samebits.inference.scoring import score
@@ -17,14 +19,14 @@ from samebits.text import printable
 
 @click.command()
 @click.argument("model")
-@click.argument("files", nargs=-1, required=True, type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("files", nargs=-1, required=True, type=FILE)
 @click.option("--field", help="The field with the text or the messages. [default: text]")
 @click.option("--prompt-field", help="A field that goes before it, and is not scored.")
 @model_options.term
 @model_options.to_run
 def command(
     model: str,
-    files: tuple[Path, ...],
+    files: tuple[Path | str, ...],
     field: str | None,
     prompt_field: str | None,
     as_json: bool,
@@ -47,12 +49,14 @@ def command(
             click.echo(f"{result.log_likelihood:.6f}\t{result.tokens}\t{printable(document.where)}")
 
 
-def _documents(path: Path, field: str | None, prompt_field: str | None) -> Iterator[Passage]:
+def _documents(path: Path | str, field: str | None, prompt_field: str | None) -> Iterator[Passage]:
     """A long text file is read in parts, which are joined again."""
     parts = []
-    for passage in passages([path], field, prompt_field):
+    for passage in passages([file_at(path)], field, prompt_field):
         if isinstance(passage, Refused):
             raise passage
+        if passage.given:
+            raise Refused(f"{passage.where} has tokens, and `score` takes text. Use samebits eval.")
         parts.append(passage.text)
         if passage.last:
             text = parts[0] if len(parts) == 1 else "".join(map(str, parts))

@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from samebits.audit.trace import HostTime, trace
+from samebits.cli.options import FILE
 from samebits.text import printable
 
 
@@ -15,14 +16,14 @@ from samebits.text import printable
 @click.option(
     "--out",
     "-o",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=FILE,
     default="samebits-trace.json",
     show_default=True,
     help="The timeline, for ui.perfetto.dev.",
 )
 @click.option("--from", "first", type=click.IntRange(0), default=0, help="The first step to show.")
 @click.option("--to", "last", type=click.IntRange(0), help="The last step to show.")
-def command(run: str, out: Path, first: int, last: int | None) -> None:
+def command(run: str, out: Path | str, first: int, last: int | None) -> None:
     """Show where each host's time went in the steps that RUN traced, and write their timeline.
 
     To trace steps, train with --set trace.first=STEP.

@@ -1,4 +1,4 @@
-"""Token files in an S3-compatible bucket: read by range, and ahead of their use."""
+"""A user's files in an S3-compatible bucket. Tokens are read by range, and ahead of their use."""
 
 import io
 import math
@@ -12,7 +12,7 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
 from functools import cached_property
-from glob import has_magic
+from glob import escape, has_magic
 from pathlib import Path, PurePosixPath
 from time import monotonic, sleep
 from typing import TYPE_CHECKING, Any, BinaryIO, TypeVar
@@ -54,7 +54,9 @@ class _Bucket:
     def __reduce__(self) -> tuple[Any, ...]:
         return _Bucket, (self.url, self._answered), {"_listings": dict(self._listings)}
 
-    def ask(self, key: str, request: Callable[["Bucket"], Answer], patience: float) -> Answer:
+    def ask(
+        self, key: str, request: Callable[["Bucket"], Answer], patience: float, verb: str = "read"
+    ) -> Answer:
         """Tries for `patience` seconds after a failure, and longer if throttled or in mid-run."""
         if patience and self._worked:
             patience = _OUTAGE
@@ -64,7 +66,7 @@ class _Bucket:
                 answer = interruptible(lambda: request(self._client))
             except OSError as error:
                 began = min(began, monotonic())
-                problem = f"Can't read {self.url}/{key}: {error}."
+                problem = f"Can't {verb} {self.url}/{key}: {error}."
                 if patience and isinstance(error, Throttled):
                     patience = _OUTAGE
                 if monotonic() >= began + patience:
@@ -76,6 +78,11 @@ class _Bucket:
                 self._answered = True
                 return answer
             sleep(1)
+
+    def without_listings(self) -> "_Bucket":
+        bucket = _Bucket(self.url, self._worked)
+        bucket._client = self._client
+        return bucket
 
     def listing(self, folder: str, start: str = "") -> "Listing":
         """What is in a folder, or those of its names that begin with `start`."""
@@ -102,7 +109,7 @@ class _Bucket:
 
 @dataclass(frozen=True)
 class Remote:
-    """An object in a bucket, with as much of `Path`'s interface as token files need."""
+    """An object in a bucket, with as much of `Path`'s interface as its readers need."""
 
     url: str
     _bucket: _Bucket = field(compare=False, repr=False)
@@ -127,6 +134,41 @@ class Remote:
 
     def with_suffix(self, suffix: str) -> "Remote":
         return self.with_name(self.stem + suffix)
+
+    def __truediv__(self, name: str) -> "Remote":
+        return replace(self, url=f"{self._bucket.url}/{posixpath.normpath(f'{self._key}/{name}')}")
+
+    @property
+    def parent(self) -> "Remote":
+        return self / ".."
+
+    def afresh(self) -> "Remote":
+        """The same object, without what earlier listings said."""
+        return replace(self, _bucket=self._bucket.without_listings())
+
+    def is_dir(self) -> bool:
+        return any(self._bucket.listing("" if self._key == "." else self._key))
+
+    def glob(self, pattern: str) -> list["Remote"]:
+        """The files in this folder that fit."""
+        return matching(f"{escape(self.url)}/{pattern}")
+
+    def is_file(self) -> bool:
+        return self.exists()
+
+    def is_as_listed(self) -> bool:
+        """Whether the object is still the one that was first found under its name."""
+        then, now = (each._bucket.listed(self._key) for each in (self, self.afresh()))
+        return bool(then and now and (then.size, then.etag) == (now.size, now.etag))
+
+    def upload(self, path: Path, is_first: bool = False) -> None:
+        """A denial of the `first` request is final."""
+        patience = _FIRST_PATIENCE if is_first else _OUTAGE
+        self._bucket.ask(self._key, lambda x: x.upload(self._key, path), patience, "write")
+
+    def delete(self, is_first: bool = False) -> None:
+        patience = _FIRST_PATIENCE if is_first else _OUTAGE
+        self._bucket.ask(self._key, lambda x: x.delete(self._key), patience, "delete")
 
     def exists(self) -> bool:
         return self._bucket.listed(self._key) is not None
@@ -196,6 +238,15 @@ def named(url: str) -> Remote:
     return Remote(f"{bucket.url}/{key}", bucket)
 
 
+def file_at(path: str | os.PathLike[str]) -> File:
+    """The file or folder that a user means, whether or not there is one."""
+    if (url := userfiles.address(path)) is None:
+        return userfiles.expanded(path)
+    if not url.startswith(SCHEME):
+        raise Refused(f"Can't use {url}: files are on a disk or at s3:// only.")
+    return named(url)
+
+
 def matching(pattern: str) -> list[Remote]:
     """The objects that `s3://bucket/pattern` names, sorted."""
     whole = named(pattern)
@@ -254,6 +305,11 @@ class _Reader(io.RawIOBase):
 def opened(file: File) -> AbstractContextManager[BinaryIO]:
     """Like `userfiles.opened`, for an object in a bucket too."""
     return io.BufferedReader(_Reader(file)) if isinstance(file, Remote) else userfiles.opened(file)
+
+
+def length_of(file: File) -> int:
+    with userfiles.reading(file):
+        return file.size() if isinstance(file, Remote) else file.stat().st_size
 
 
 def size_of(file: BinaryIO) -> int:

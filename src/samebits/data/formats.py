@@ -10,10 +10,11 @@ import tokenize
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, BinaryIO, NamedTuple, TypeVar
+from typing import Any, BinaryIO, NamedTuple, TypeVar, cast
 
 import numpy as np
 from numpy.lib import format as npy
+from numpy.typing import NDArray
 
 from samebits.data import bucket
 from samebits.data.bare import is_printable, require_only_tokens
@@ -21,8 +22,10 @@ from samebits.data.bucket import File, Remote, opened, size_of
 from samebits.data.chunks import Extent
 from samebits.data.patterns import matching_on_disk
 from samebits.data.signatures import other_format
+from samebits.data.text import columns
 from samebits.data.text.documents import is_text, require_no_table
 from samebits.errors import Refused
+from samebits.userfiles import address
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 SomeFile = TypeVar("SomeFile", Path, File)
@@ -53,9 +56,9 @@ class ArrayFile(NamedTuple):
 
 
 def find(patterns: Paths, base: Path = Path()) -> list[Path]:
-    """Like `find_anywhere`, for files that must be on a disk."""
+    """Like `find_anywhere`, for the texts of a `[data]` table, which must be on a disk."""
     if remote := [pattern for pattern in listed(patterns) if pattern.startswith(bucket.SCHEME)]:
-        raise Refused(f"Only token files can be read from a bucket. Copy {remote[0]} to a disk.")
+        raise Refused(f'kind = "text" reads only from a disk. Run samebits prepare on {remote[0]}.')
     return [path for path in find_anywhere(patterns, base) if isinstance(path, Path)]
 
 
@@ -65,8 +68,7 @@ def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
     found: list[File] = []
     for pattern in listed(patterns):
         remote = pattern.startswith(bucket.SCHEME)
-        if pattern.startswith(("gs://", "az://")):
-            raise Refused(f"Data is read from a disk or from s3:// only. Copy {pattern} to one.")
+        bucket.file_at(pattern)  # which refuses any other kind of address
         paths = bucket.matching(pattern) if remote else matching_on_disk(pattern, base)
         if not paths:
             raise Refused(f"No file matches {pattern if remote else base / pattern}.")
@@ -84,7 +86,7 @@ def pairs_once(paths: Sequence[File]) -> list[File]:
 
 def listed(patterns: Paths) -> list[str]:
     names = [patterns] if isinstance(patterns, str | os.PathLike) else patterns
-    return [os.path.expanduser(pattern) for pattern in names]
+    return [address(pattern) or os.path.expanduser(pattern) for pattern in names]
 
 
 def identity(path: File) -> object:
@@ -143,6 +145,11 @@ def open_tokens(path: File, bare: str | None) -> ArrayFile:
         return _megatron(path.with_suffix(".idx"), path)
     if int.from_bytes(head[:4], "little") in _LLMC:
         return _llmc(path, head, size)
+    if path.suffix.lower() in columns.SUFFIXES:
+        raise Refused(
+            f"{path} is a Parquet or Arrow table, so run samebits prepare on it, with the --field "
+            "that has its text, or its tokens."
+        )
     if what := other_format(head):
         raise Refused(f"{path} is {what}.")
     if bare != "uint8":  # the bytes of any file are tokens of that type
@@ -247,6 +254,25 @@ def require_end_to_end(index: File, width: int) -> None:
             f"The sequences of {index} don't lie end to end in its .bin, from number {apart[0]} "
             "on. Read them with the tool that wrote them, and save them with numpy.save."
         )
+
+
+def document_offsets(array: ArrayFile) -> NDArray[np.int64]:
+    """Where each document of a Megatron pair begins, in tokens. Empty ones are left out."""
+    index, width = cast(File, array.index_file), array.dtype.itemsize
+    with opened(index) as file:
+        sequences, entries = _MEGATRON_HEADER.unpack(file.read(_MEGATRON_HEADER.size))[3:]
+        sizes = np.frombuffer(file.read(4 * sequences), "<i4")
+        pointers = np.frombuffer(file.read(8 * sequences), "<i8")
+        firsts = np.frombuffer(file.read(8 * entries), "<i8")  # and then the count of sequences
+    offsets = np.append(0, sizes.cumsum(dtype=np.int64))
+    in_order = entries and firsts[0] == 0 and (np.diff(firsts) >= 0).all() and (sizes >= 0).all()
+    if not (in_order and firsts[-1] == sequences and (pointers == offsets[:-1] * width).all()):
+        raise Refused(
+            f"The documents that {index} lists don't cover its {sequences} sequences end to end. "
+            "Write it again, or set data.documents to the token that ends a document."
+        )
+    bounds = offsets[firsts]
+    return np.asarray(bounds[:-1][np.diff(bounds) > 0])
 
 
 def _array(

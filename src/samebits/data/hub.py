@@ -1,4 +1,4 @@
-"""Files of a Hugging Face model, from a folder or by name."""
+"""Files of a Hugging Face model, from a folder on a disk or in a bucket, or by name."""
 
 import importlib
 import os
@@ -10,8 +10,10 @@ from typing import Any
 import msgspec
 
 from samebits.config import Table
+from samebits.data import bucket
+from samebits.data.downloads import folder_on_disk
 from samebits.errors import Refused, Unavailable
-from samebits.userfiles import expanded, read_text
+from samebits.userfiles import address, expanded, read_text
 
 MAX_JSON_MIB = 64
 TOKENIZER_FILES = (
@@ -31,6 +33,8 @@ def resolve(source: str, base: Path, commits: Mapping[str, str] = {}) -> str:
     """
     if any(key.startswith(f"{source}@") for key in commits):
         return source
+    if url := address(source):
+        return url.rstrip("/")
     local = base / expanded(source)
     return str(local.absolute()) if local.exists() or source.startswith((".", "~")) else source
 
@@ -46,7 +50,7 @@ def pin(
     source: str | os.PathLike[str], revision: str | None, commits: Mapping[str, str]
 ) -> dict[str, str]:
     """`commits`, with the one that a name and revision stand for now if it isn't among them."""
-    if (key := _key(source, revision)) in commits or expanded(source).exists():
+    if (key := _key(source, revision)) in commits or _is_a_place(source):
         return dict(commits)
     if revision and _COMMIT.fullmatch(revision):
         return {**commits, key: revision}
@@ -61,14 +65,20 @@ def _key(source: str | os.PathLike[str], revision: str | None) -> str:
 def is_local(source: str | os.PathLike[str], revision: str | None) -> bool:
     """A name with a commit is the hub's, since a folder of that name holds no commit."""
     is_name = isinstance(source, str) and _NAME.fullmatch(source)
-    return expanded(source).exists() and not (is_name and _COMMIT.fullmatch(revision or ""))
+    return _is_a_place(source) and not (is_name and _COMMIT.fullmatch(revision or ""))
+
+
+def _is_a_place(source: str | os.PathLike[str]) -> bool:
+    return bool(address(source)) or expanded(source).exists()
 
 
 def fetch(
     source: str | os.PathLike[str], patterns: Sequence[str], revision: str | None = None
 ) -> Path:
     """The folder `source`, or the cache's folder with those files of the model of that name."""
-    path = expanded(source)
+    path = bucket.file_at(source)
+    if not isinstance(path, Path):
+        return folder_on_disk(path, patterns)
     if is_local(source, revision):
         if not path.is_dir():
             raise Refused(f"{path} is a file. Name the folder that holds it.")

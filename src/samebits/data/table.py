@@ -1,6 +1,6 @@
 """Resolves the `[data]` table of a config, and makes its datasets."""
 
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -264,7 +264,7 @@ def named_sets(
     return sets, resolved
 
 
-def trained_field(training: Table, paths: list[Path]) -> str | None:
+def trained_field(training: Table, paths: Sequence[File]) -> str | None:
     """The field that a table trains on, if it isn't the default and other text files have it."""
     tables = training.get("sources", {}).values() or [training]
     fields = {own.get("field") or "text" for own in tables if own.get("kind") == "text"}
@@ -397,7 +397,7 @@ def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset
         for piece in pieces([path], tokenizer, data.field, apart=data.documents is True, new=new):
             if piece.chat:
                 raise Refused(
-                    f"{path} holds chats. Run samebits prepare on it, for their loss mask."
+                    f"{path} holds chats or labels. Run samebits prepare on it, for their mask."
                 )
             parts.append(piece.tokens)
             if (count := count + len(piece.tokens)) > MAX_TEXT:

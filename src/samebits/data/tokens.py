@@ -23,6 +23,7 @@ from samebits.data.formats import (
     found_beside,
     open_all,
 )
+from samebits.data.indexed_documents import IndexedDocuments
 from samebits.data.masks import find_masks
 from samebits.data.token_stream import TokenStream, require_in_range
 from samebits.errors import Refused
@@ -56,7 +57,7 @@ class Tokens(Dataset):
     and 0 where it is not. `dtype` is the token type of files that have no header.
 
     `documents` keeps attention within each document of a row. It is the token that ends one, or
-    True for the boundaries that `prepare(pack=True)` wrote beside the tokens.
+    True for the boundaries that `prepare(pack=True)` wrote beside the tokens, or Megatron's.
 
     With `allow_overlap`, it may be held out even if the training files have much of its text.
     """
@@ -90,11 +91,9 @@ class Tokens(Dataset):
             self.mask_arrays = _masks(masks, arrays)
             self._mask = TokenStream(self.mask_arrays, 2, "mask value")
             self.masks = list(zip(self.paths, masks, strict=True))
-        self._firsts = None
-        if documents is True:
-            boundaries = _masks(list(map(_boundaries, self.paths)), arrays)
-            self._firsts = TokenStream(boundaries, 2, "boundary")
-        self._streams = [stream for stream in (self._tokens, self._mask, self._firsts) if stream]
+        self._firsts = _firsts(arrays) if documents is True else None
+        streams = self._tokens, self._mask, self._firsts
+        self._streams = [stream for stream in streams if isinstance(stream, TokenStream)]
         self.remote = any(stream.files.remote for stream in self._streams)
         self.stride = _stride(arrays, seq)
         self._rows = _count_rows(self._tokens.length, seq, self.stride, arrays[0].extent.path)
@@ -293,6 +292,15 @@ def _check_not_masks(arrays: Sequence[ArrayFile]) -> None:
         path = array.extent.path
         if array.dtype.kind == "b":
             raise Refused(f"{path} holds booleans, so it is a mask. Leave it out of the tokens.")
+
+
+def _firsts(arrays: Sequence[ArrayFile]) -> TokenStream | IndexedDocuments:
+    """The flags beside the files, or if none has any, what Megatron's indexes say."""
+    paths = [array.extent.path for array in arrays]
+    has_flags = any(found_beside(path, documents_beside) for path in paths)
+    if all(array.index_file for array in arrays) and not has_flags:
+        return IndexedDocuments(arrays)
+    return TokenStream(_masks(list(map(_boundaries, paths)), arrays), 2, "boundary")
 
 
 def _boundaries(path: File) -> File:

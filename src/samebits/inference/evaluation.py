@@ -21,9 +21,9 @@ from samebits.data.document_ends import recorded_ends
 from samebits.data.formats import (
     Paths,
     documents_beside,
-    find,
     find_anywhere,
     found_beside,
+    open_all,
     pairs_once,
 )
 from samebits.data.memo import confirmed
@@ -120,12 +120,12 @@ def evaluate(
                 out = Path(scratch, "text.npy")
                 pack = "documents" in trained.graph.fields
                 if field is None:
-                    field = trained_field(trained.sources.get("data", {}), find(paths))
+                    field = trained_field(trained.sources.get("data", {}), files)
                 done = prepare(paths, out, tokenizer=runner.tokenizer, field=field, pack=True)
                 paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
                 if done.mask:
                     mask = done.mask
-                    _give_chats_rows(out, done.mask, seq)
+                    _give_chats_rows(out, Path(done.mask), seq)
                 if not pack:
                     documents_beside(out).unlink()
             options: dict[str, Any] = {"seq": seq or trained.seq, "dtype": dtype, "mask": mask}
@@ -290,6 +290,8 @@ def _documents(trained: Trained, paths: list[str], has_mask: bool) -> bool | int
         return True
     ends = recorded_ends(trained.sources)
     if "documents" in trained.graph.fields and len(ends) != 1:
+        if all(array.index_file for array in open_all(find_anywhere(paths), "uint8")):
+            return True
         raise Refused(
             f"{trained.name} keeps documents apart, but has no one token on record that ends them, "
             "and these files have no boundaries beside them. Prepare them with --pack, or in "

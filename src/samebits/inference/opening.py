@@ -16,6 +16,7 @@ from samebits.graph.nodes import Field
 from samebits.interop.hf.folder import ADAPTER_CONFIG, CONFIG
 from samebits.interop.hf.load import PublishedWeights
 from samebits.interop.pytorch.model import Imported
+from samebits.models.trained.addresses import holds_weights
 from samebits.models.trained.model import Trained
 from samebits.store.log.records import has_log
 from samebits.userfiles import expanded
@@ -28,7 +29,7 @@ _PROBED = 8  # tokens
 def open_model(source: str | os.PathLike[str], step: int | None = None) -> Trained:
     """A run, by its store, or a published model, by its Hugging Face name or folder."""
     name = os.fspath(source)
-    if "://" in name or _holds_a_run(name):
+    if not holds_weights(name) and ("://" in name or _holds_a_run(name)):
         return Trained.from_run(name, step)
     if step is not None:
         raise Refused(f"{name} is not a run, so it has no step {step}.")

@@ -18,6 +18,7 @@ from samebits.data.text.tokenizer import TokenizerName
 from samebits.data.text.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
 from samebits.errors import Damaged, Refused
 from samebits.interop.pytorch.model import Imported
+from samebits.job.bucket_config import read_config
 from samebits.job.data_finder import eras_of
 from samebits.job.deferred_weights import is_elsewhere
 from samebits.job.definition import Job, Recorded
@@ -29,6 +30,7 @@ from samebits.models.trained.naming import starting_arrays
 from samebits.spec import Spec, vocab_of
 from samebits.store.log.held_out import held_out_for
 from samebits.store.log.run_log import RunLog
+from samebits.userfiles import address
 
 # Gives that run's spec, and its own copy of its starting weights if it has one.
 Stored = Callable[[], tuple[Spec, models.Weights | None]]
@@ -107,7 +109,10 @@ def _with_a_lost_folder(
 ) -> config.Table:
     """A base model's folder that is gone would be taken for a name on the hub."""
     place = first.get("pretrained", "")
-    if is_elsewhere(table) and _is_same(place, table["pretrained"], written["pretrained"]):
+    if not is_elsewhere(table):
+        return table
+    was_beside = address(place) and place.endswith(f"/{written['pretrained']}")
+    if was_beside or _is_same(place, table["pretrained"], written["pretrained"]):
         return table | {"pretrained": place}
     return table
 
@@ -205,8 +210,8 @@ def load(
     to_train: ToTrain | None = None,
 ) -> tuple[Job, Settings]:
     """The job and settings of a TOML config. Paths in it are relative to its folder."""
-    file = config.convert(config.read_tables(Path(path), overrides), _File)
-    base = Path(path).absolute().parent
+    tables, base = read_config(path, overrides)
+    file = config.convert(tables, _File)
     table = models.resolve(file.model, base)
     with suppress(Damaged):  # which is for the run's start to report
         if log := to_train and to_train():

@@ -233,7 +233,7 @@ def test_google_cloud_storage_is_refused_by_name(url):
 
 @pytest.mark.parametrize("url", ["gs://corpora/*.npy", "az://corpora/*.npy"])
 def test_data_in_another_cloud_is_refused_by_name(url):
-    with pytest.raises(Refused, match=rf"s3:// only. Copy {url[:5]}"):
+    with pytest.raises(Refused, match=rf"{url[:5]}.* s3:// only"):
         find_anywhere(url)
 
 

@@ -6,7 +6,9 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 from samebits.data import hub
+from samebits.data.bucket import File
 from samebits.data.text.json_records import Found, no_field
+from samebits.data.text.token_lists import BESIDE_TOKENS
 from samebits.errors import Refused
 from samebits.userfiles import opened
 
@@ -15,7 +17,7 @@ _ROWS = 256
 
 
 def rows(
-    file: BinaryIO, path: Path, needed: Sequence[str], optional: Sequence[str], new: bool
+    file: BinaryIO, path: File, needed: Sequence[str], optional: Sequence[str], new: bool
 ) -> Iterator[Found]:
     """Each row, with the `needed` columns and those `optional` ones that the file has.
 
@@ -24,11 +26,14 @@ def rows(
     """
     arrow, number = hub.extra("pyarrow"), 0
 
-    def chosen(names: list[str]) -> list[str]:
+    def chosen(schema: Any) -> list[str]:
+        names = schema.names
         for name in needed:
             if name not in names:
                 raise no_field(str(path), name, names)
-        return [name for name in names if name in (*needed, *optional)]
+        held = getattr(schema.types[names.index(needed[0])], "value_type", None)
+        beside = BESIDE_TOKENS if held and arrow.types.is_integer(held) else optional
+        return [name for name in names if name in (*needed, *beside)]
 
     batches: Iterator[Any]
     try:
@@ -37,11 +42,11 @@ def rows(
             table = reader(
                 file, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
             )
-            names = chosen(table.schema_arrow.names)
+            names = chosen(table.schema_arrow)
             batches = table.iter_batches(_ROWS, columns=names, use_threads=False)
         else:
             table, whole = _opened_arrow(file)
-            names = chosen(table.schema.names)
+            names = chosen(table.schema)
             batches = map(table.get_batch, range(table.num_record_batches)) if whole else table
             if new and not whole:
                 batches = _to_the_end_mark(batches, file, path)
@@ -55,7 +60,7 @@ def rows(
         raise Refused(f"{path} is damaged, or is not Parquet or Arrow: {error}".strip()) from None
 
 
-def _to_the_end_mark(batches: Iterator[Any], file: BinaryIO, path: Path) -> Iterator[Any]:
+def _to_the_end_mark(batches: Iterator[Any], file: BinaryIO, path: File) -> Iterator[Any]:
     """pyarrow takes the end of a file for the end of its stream, and stops at a first end mark."""
     read = file.tell()
     for batch in batches:
@@ -136,6 +141,8 @@ def _plain(value: Any, field: Any) -> Any:
         return json.loads(value) if field and _is_json(field) else value
     if isinstance(value, bytes):
         return value.decode()
+    if isinstance(value, list) and value and isinstance(value[0], int):  # tokens, too many to visit
+        return value
     kind = field and getattr(field.type, "storage_type", field.type)
     if isinstance(value, dict):
         fields = {each.name: each for each in kind} if field else {}

@@ -12,13 +12,14 @@ from typing import BinaryIO, TextIO, cast
 import msgspec
 
 from samebits.data import hub
-from samebits.data.bucket import File
+from samebits.data.bucket import File, length_of
+from samebits.data.downloads import opened_whole
 from samebits.data.signatures import other_than_text
 from samebits.data.text import columns
 from samebits.data.text.json_records import Found, Lines, looks_like_json, records, text_in
 from samebits.data.text.messages import BESIDE, Chat, chat_in
+from samebits.data.text.token_lists import TokenList, tokens_in
 from samebits.errors import Refused
-from samebits.userfiles import opened
 
 _HEAD = 1024  # bytes that show a file's format
 _HOLE = "\0" * 512  # a sector that was never written
@@ -57,6 +58,7 @@ class Passage(msgspec.Struct, gc=False):
     where: str = ""
     bytes_read: int = 0  # of all files, so far
     before: str = ""  # the end of the passage before it, on which its first tokens may depend
+    given: TokenList | None = None  # in the place of a text
 
 
 class Undecoded(msgspec.Struct, gc=False):
@@ -83,7 +85,7 @@ def decoded(parts: Iterable[Part]) -> Iterator[Passage | Refused]:
 
 
 def passages(
-    paths: Iterable[Path], field: str | None = None, prompt: str | None = None
+    paths: Iterable[File], field: str | None = None, prompt: str | None = None
 ) -> Iterator[Passage | Refused]:
     """Every document in order, or what is wrong with its line. With a field named, a file is JSON
     unless it is Parquet or Arrow. An empty `field` says that JSON or CSV is meant as plain text.
@@ -91,7 +93,7 @@ def passages(
     return decoded(parts_of(paths, field, prompt))
 
 
-def has_field(path: Path, field: str) -> bool:
+def has_field(path: File, field: str) -> bool:
     """Whether a file's first document can be read from this field. A pipe is not looked into."""
     with suppress(Refused):
         return not path.is_file() or isinstance(next(passages([path], field), None), Passage)
@@ -99,7 +101,7 @@ def has_field(path: Path, field: str) -> bool:
 
 
 def parts_of(
-    paths: Iterable[Path], field: str | None, prompt: str | None, new: bool = True
+    paths: Iterable[File], field: str | None, prompt: str | None, new: bool = True
 ) -> Iterator[Part]:
     """What `passages` gives, but with JSON Lines left `Undecoded`.
 
@@ -109,7 +111,7 @@ def parts_of(
     for path in paths:
         if field != "":
             require_no_table(path, "" if field else _AS_PLAIN_TEXT)
-        with opened(path) as file:
+        with opened_whole(path) as file:
             seekable, at = file.seekable(), before
             for number, found in enumerate(_passages(file, path, field, prompt, new)):
                 if seekable and (number % 16 == 0 or isinstance(found, Undecoded)):
@@ -117,11 +119,11 @@ def parts_of(
                 if not isinstance(found, Refused):
                     found.bytes_read = at
                 yield found
-        before += path.stat().st_size
+        before += length_of(path)
 
 
 def _passages(
-    file: BinaryIO, path: Path, field: str | None, prompt: str | None, new: bool
+    file: BinaryIO, path: File, field: str | None, prompt: str | None, new: bool
 ) -> Iterator[Part]:
     """The text of a file, with any byte order mark removed and line ends as line feeds."""
     if path.suffix.lower() in columns.SUFFIXES:
@@ -177,7 +179,7 @@ def unpacked(file: BinaryIO, path: File) -> Iterator[BinaryIO]:
         raise Refused(f"{path} is a damaged {kind} file: {error}.") from None
 
 
-def _plain(file: TextIO, path: Path, meant: bool) -> Iterator[Passage]:
+def _plain(file: TextIO, path: File, meant: bool) -> Iterator[Passage]:
     held, first = "", True
     while more := file.read(_PASSAGE):
         if "\0" in more:
@@ -224,6 +226,12 @@ def _fields(
             if field and (chat := chat_in(record, field, prompt_field, where)):
                 if chat.messages or chat.context:
                     yield Passage(chat, where=where)
+                continue
+            if field and (given := tokens_in(record, field, where)):
+                if prompt_field:
+                    raise Refused(f"{where} has tokens, which take labels and no --prompt-field.")
+                if len(given.tokens):
+                    yield Passage("", where=where, given=given)
                 continue
             prompt = text_in(record, prompt_field, where) if prompt_field else ""
             if text := text_in(record, field or "text", where):

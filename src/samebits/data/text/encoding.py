@@ -3,16 +3,17 @@
 import statistics
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
-from pathlib import Path
 from typing import Any, NamedTuple, cast
 
 import numpy as np
 from numpy.typing import NDArray
 
+from samebits.data.bucket import File
 from samebits.data.text.chat import ChatTemplate
 from samebits.data.text.cuts import between_tokens
 from samebits.data.text.documents import Part, Passage, Undecoded, decoded, parts_of
 from samebits.data.text.messages import Chat
+from samebits.data.text.token_lists import TokenList
 from samebits.data.text.tokenizer import PublishedTokenizer, Tokenizer
 from samebits.data.text.workers import in_order
 from samebits.errors import Refused
@@ -27,7 +28,7 @@ class TokenPiece(NamedTuple):
     targets: NDArray[np.bool_]
     firsts: NDArray[np.bool_]  # of a document
     ends: int  # how many documents end in it
-    chat: bool
+    chat: bool  # or it has labels, so that it needs a mask as well
     bytes_read: int  # of all files, so far
 
     def head(self, count: int) -> "TokenPiece":
@@ -96,7 +97,7 @@ def _stop(problem: Refused) -> None:
 
 
 def pieces(
-    paths: Iterable[Path],
+    paths: Iterable[File],
     tokenizer: Tokenizer,
     field: str | None = None,
     prompt: str | None = None,
@@ -137,6 +138,7 @@ def _groups(parts: Iterable[Part]) -> Iterator[_PassageGroup]:
             size += len(part.lines.text)
         elif isinstance(part, Passage):
             size += len(str(part.text)) + len(part.prompt)
+            size += len(part.given.tokens) if part.given else 0
         group.append(part)
         if (size := size + 64) >= _GROUP:
             chats = _are_chats(group) if chats is None else chats
@@ -156,14 +158,31 @@ class _Encoder(NamedTuple):
 
     def encode(self, group: _PassageGroup) -> list[TokenPiece | Refused]:
         every = list(group.passages())
-        good = [passage for passage in every if isinstance(passage, Passage)]
+        good = [passage for passage in every if isinstance(passage, Passage) and not passage.given]
         encoded = self._chats(good) if group.chats else self._texts(good)
-        results = [found if isinstance(found, Refused) else next(encoded) for found in every]
+        results: list[TokenPiece | Refused] = []
+        for found in every:
+            if isinstance(found, Refused):
+                results.append(found)
+            else:
+                results.append(self._given(found, found.given) if found.given else next(encoded))
         parts = [found for found in results if isinstance(found, TokenPiece)]
         if self.apart or not parts:
             return results
         # The one process that writes would spend more on each short document than its tokens cost.
         return [*(found for found in results if isinstance(found, Refused)), joined(parts)]
+
+    def _given(self, passage: Passage, given: TokenList) -> TokenPiece | Refused:
+        """The tokens as they are, with none added."""
+        tokens, vocab = given.tokens, self.tokenizer.vocab
+        if len(outside := tokens[(tokens < 0) | (tokens >= vocab)]):
+            return Refused(
+                f"{passage.where} has the token {outside[0]}, outside the tokenizer's vocabulary "
+                f"of {vocab}. Name the --tokenizer that made it."
+            )
+        targets = np.ones(len(tokens), bool) if given.targets is None else given.targets
+        piece = _piece(passage, tokens.astype(np.uint32), targets)
+        return piece._replace(chat=given.targets is not None)
 
     def _texts(self, group: list[Passage]) -> Iterator[TokenPiece | Refused]:
         tokenizer = self.tokenizer

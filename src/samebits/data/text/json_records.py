@@ -4,9 +4,9 @@ import io
 import json
 import re
 from collections.abc import Iterable, Iterator
-from pathlib import Path
 from typing import NamedTuple, TextIO
 
+from samebits.data.bucket import File
 from samebits.errors import Refused
 from samebits.text import printable
 
@@ -33,7 +33,7 @@ def looks_like_json(start: str) -> bool:
 class Lines(NamedTuple):
     """Whole lines, still to be decoded. For short ones that is most of the work of reading."""
 
-    path: Path
+    path: File
     first: int  # the number of the first
     text: str
 
@@ -45,7 +45,7 @@ class Lines(NamedTuple):
                 yield _as_record(where, _decoded(text, where))
 
 
-def records(file: TextIO, path: Path) -> Iterator[Found | Lines]:
+def records(file: TextIO, path: File) -> Iterator[Found | Lines]:
     """An array's objects, or the lines. Bytes that aren't UTF-8 must come as surrogates."""
     number = 1
     while (text := file.readline(MAX_RECORD + 1)) and not _content(text):
@@ -119,7 +119,7 @@ def _invalid(where: str, error: Exception | str) -> Refused:
 class _Array:
     """An array whose opening bracket has been read, with `text` after it."""
 
-    def __init__(self, file: TextIO, path: Path, text: str) -> None:
+    def __init__(self, file: TextIO, path: File, text: str) -> None:
         self._file, self._path = file, path
         self._text, self._at = text, 0
 

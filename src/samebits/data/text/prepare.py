@@ -18,13 +18,16 @@ from blake3 import blake3
 from numpy.lib import format as npy
 from numpy.typing import NDArray
 
-from samebits.data.formats import PAIR_NOTE, Paths, documents_beside, find, mask_beside
+from samebits.data.bucket import File, length_of, opened
+from samebits.data.formats import PAIR_NOTE, Paths, documents_beside, find_anywhere, mask_beside
+from samebits.data.outputs import destination, whole_output
 from samebits.data.text.encoding import OtherKind, TokenPiece, joined, pieces
 from samebits.data.text.tokenizer import BYTES, Tokenizer, load_tokenizer
 from samebits.errors import Refused
-from samebits.userfiles import destination, opened, whole_output
+from samebits.text import count
 
 MAX_SEQ = 1 << 24
+MOST_PARTS = 99_999
 _NAMED = 10  # of the bad lines that are skipped
 _OPEN_ROWS = 64  # that packing chooses among
 _Write = Callable[[NDArray[Any]], None]
@@ -34,10 +37,11 @@ class Prepared(msgspec.Struct, frozen=True):
     """`tokens` leaves out padding. `cut` counts the documents that were too long for a row.
 
     `skipped` counts the bad lines, and `problems` says what was wrong with the first few.
+    A file in a bucket is given by its address.
     """
 
-    path: Path
-    mask: Path | None
+    path: Path | str
+    mask: Path | str | None
     vocab: int
     documents: int
     tokens: int
@@ -58,6 +62,7 @@ def prepare(
     pack: bool = False,
     skip_bad: bool = False,
     overwrite: bool = False,
+    part: tuple[int, int] | None = None,
     on_progress: Callable[[int, int], None] | None = None,
 ) -> Prepared:
     """Writes the tokens of `inputs` to `out`, in NumPy's format.
@@ -67,27 +72,31 @@ def prepare(
     targets. With `prompt_field`, that field goes first and is no target. With `seq`, each document
     is a row of its own, padded or cut. Any of those three also writes a mask beside `out`.
     `pack` records where documents begin, and with `seq` puts several whole ones in a row.
+    A field with a list of numbers holds tokens, which are taken as they are.
+    With `part` as (I, N), it takes the Ith of N shares of the files, and numbers the output's name.
     `revision` is the tokenizer's commit, tag or branch on the hub.
     `on_progress` gets the bytes read so far and their total.
     """
     if seq is not None and not 1 <= seq <= MAX_SEQ:
         raise Refused(f"seq must be from 1 to {MAX_SEQ}, not {seq}.")
-    paths, out = find(inputs), destination(out)
+    every, main = find_anywhere(inputs), destination(out)
+    paths, main = _share(every, main, *part) if part else (every, main)
 
-    def require_free(path: Path) -> Path:
-        if path.exists() and any(map(path.samefile, paths)):
+    def require_free(path: File) -> File:
+        if path.exists() and _is_among(path, every):
             raise Refused(f"{path} is one of the inputs. Choose another name for the output.")
-        if os.path.lexists(path) and not overwrite:
+        is_taken = os.path.lexists(path) if isinstance(path, Path) else path.exists()
+        if is_taken and not overwrite:
             raise Refused(f"{path} exists. Choose another name, or pass --overwrite.")
         return path
 
-    require_free(out)
+    require_free(main)
     encoder = (
         load_tokenizer(tokenizer, revision)
         if isinstance(tokenizer, str | os.PathLike)
         else tokenizer
     )
-    total = sum(path.stat().st_size for path in paths)
+    total = sum(map(length_of, paths))
     problems: list[str] = []
     documents = tokens = cut = reported = skipped = of_other_kind = 0
 
@@ -116,18 +125,18 @@ def prepare(
         )
         first = list(islice(stream, 1))
         masked = seq or prompt_field or any(piece.chat for piece in first)
-        mask = mask_beside(out) if masked else None
-        firsts = documents_beside(out) if pack else None
-        output = stack.enter_context(whole_output(out, overwrite))
+        mask = mask_beside(main) if masked else None
+        firsts = documents_beside(main) if pack else None
+        output = stack.enter_context(whole_output(main, overwrite))
         # Those of earlier tokens would be taken for those of the new ones.
-        for path in (mask_beside(out), documents_beside(out)):
+        for path in (mask_beside(main), documents_beside(main)):
             if path in (mask, firsts) or path.exists():
-                _require_unshared(out, path)
+                _require_unshared(main, path)
                 output.remove(require_free(path))
         types = np.min_scalar_type(encoder.vocab - 1), np.dtype(bool), np.dtype(bool)
         hashed = blake3()
 
-        def note(path: Path) -> bytes:
+        def note(path: File) -> bytes:
             """Says that the tokens have a mask, and which, wherever either is copied."""
             return PAIR_NOTE % hashed.hexdigest(8).encode() if mask and path != firsts else b"\n"
 
@@ -135,7 +144,7 @@ def prepare(
             stack.enter_context(_npy_writer(output.open(path), dtype, seq, partial(note, path)))
             if path
             else None
-            for path, dtype in zip((out, mask, firsts), types, strict=True)
+            for path, dtype in zip((main, mask, firsts), types, strict=True)
         ]
         whole = chain(first, stream)
         rows: Iterable[list[TokenPiece]]
@@ -144,6 +153,8 @@ def prepare(
         else:
             rows = ([piece] for piece in counted(_documents(whole, seq + 2) if seq else whole))
         for row in rows:
+            if not mask and any(piece.chat for piece in row):
+                raise Refused("Only later documents have labels or masks. Prepare them apart.")
             _write(row, seq, *writers)
             for piece in row if mask else ():
                 hashed.update(piece.tokens.astype(types[0]).tobytes())
@@ -157,10 +168,31 @@ def prepare(
             )
     if on_progress:
         on_progress(total, total)
-    return Prepared(out, mask, encoder.vocab, documents, tokens, cut, skipped, tuple(problems))
+    names = _public(main), _public(mask) if mask else None
+    return Prepared(*names, encoder.vocab, documents, tokens, cut, skipped, tuple(problems))
 
 
-def _require_unshared(out: Path, beside: Path) -> None:
+def _public(file: File) -> Path | str:
+    return file if isinstance(file, Path) else str(file)
+
+
+def _is_among(path: File, inputs: list[File]) -> bool:
+    if not isinstance(path, Path):
+        return path in inputs
+    return any(path.samefile(each) for each in inputs if isinstance(each, Path))
+
+
+def _share(paths: list[File], out: File, number: int, parts: int) -> tuple[list[File], File]:
+    """The inputs and the output of one part. The parts' names sort as their inputs do."""
+    if not 1 <= number <= parts <= MOST_PARTS:
+        raise Refused(f"--part is I/N, with 1 <= I <= N <= {MOST_PARTS}, not {number}/{parts}.")
+    if parts > len(paths):
+        raise Refused(f"{count(len(paths), 'file')} can't make {parts} parts. Ask for fewer.")
+    own = paths[len(paths) * (number - 1) // parts : len(paths) * number // parts]
+    return own, out.with_name(f"{out.stem}-{number:05}-of-{parts:05}{out.suffix}")
+
+
+def _require_unshared(out: File, beside: File) -> None:
     """The files beside tokens are named by the stem, which `c.train` and `c.val` have in common."""
     for other in out.parent.glob(f"{glob.escape(out.stem)}*"):
         if other == out or other.stem != out.stem or not other.is_file():
@@ -232,6 +264,6 @@ def _npy_writer(
     write_header(0)
     first = file.tell()
     yield append
-    count = (file.tell() - first) // dtype.itemsize
+    values = (file.tell() - first) // dtype.itemsize
     file.seek(0)
-    write_header(count // row_shape[0] if row_shape else count)
+    write_header(values // row_shape[0] if row_shape else values)

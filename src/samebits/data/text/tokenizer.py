@@ -14,11 +14,12 @@ from numpy.typing import NDArray
 from samebits.compat import vocabulary
 from samebits.config import Table
 from samebits.data import hub
+from samebits.data.bucket import file_at
+from samebits.data.downloads import folder_on_disk
 from samebits.data.text import built
 from samebits.data.text.byte_tokens import ByteTokens
 from samebits.data.text.chat import ChatTemplate, load_template
 from samebits.errors import Refused
-from samebits.userfiles import expanded
 
 BYTES = "bytes"
 # 4 gives transformers' tokens. The runs that began with the others need them to get theirs again:
@@ -90,8 +91,11 @@ def load_tokenizer(
 
 def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:
     """Where the `tokenizer.json` of `source` would be."""
-    if (path := expanded(source)).is_file():
-        return path
+    path = file_at(source)
+    if path.is_file():
+        return (
+            folder_on_disk(path.parent, [*_SETTINGS, *hub.TOKENIZER_FILES, path.name]) / path.name
+        )
     return hub.fetch_tokenizer(source, revision) / "tokenizer.json"
 
 

@@ -10,6 +10,8 @@ from pathlib import Path
 from samebits import models
 from samebits.config import Table
 from samebits.data import tokenizer_of
+from samebits.data.bucket import File, Remote, shared_listings
+from samebits.data.downloads import folder_on_disk
 from samebits.data.text.tokenizer import BYTES, find_tokenizer
 from samebits.data.text.tokenizer_hashes import lost_tokenizer
 from samebits.errors import Refused, SamebitsError
@@ -20,7 +22,10 @@ from samebits.models.trained.model import Trained
 from samebits.userfiles import expanded
 
 
-def require_free(out: Path, checkpoints: Sequence[Trained], overwrite: bool) -> None:
+def require_free(out: File, checkpoints: Sequence[Trained], overwrite: bool) -> None:
+    if isinstance(out, Remote):
+        _require_free_in_a_bucket(out, checkpoints[-1], overwrite)
+        return
     if not out.exists():
         return
     if not out.is_dir():
@@ -37,12 +42,35 @@ def require_free(out: Path, checkpoints: Sequence[Trained], overwrite: bool) -> 
         _require_no_moved_weights(out, each)
 
 
-def earlier_files(out: Path, trained: Trained) -> list[Path]:
+def _require_free_in_a_bucket(out: Remote, trained: Trained, overwrite: bool) -> None:
+    """A failure can't put a bucket's files back, so only those that can be made again may go."""
+    if out.exists():
+        raise Refused(f"{out} is a file. Name a folder to export to.")
+    if not out.glob("*"):
+        return
+    if not overwrite:
+        raise Refused(f"{out} is not empty. Choose another folder, or pass --overwrite.")
+    tables = *_model_tables(trained.sources), trained.sources.get("data", {})
+    named = (
+        table.get(key, "") for table in tables for key in ("pretrained", "weights", "tokenizer")
+    )
+    is_input = any(f"{name}/".startswith(f"{out}/") for name in named)
+    if is_input or not _is_of_the_run(folder_on_disk(out, [folder.PROVENANCE]), trained):
+        raise Refused(
+            f"In a bucket, --overwrite replaces only an export of the same run, which the run "
+            f"doesn't read. Delete what is in {out}, or export to another folder."
+        )
+
+
+def earlier_files(out: File, trained: Trained) -> list[File]:
     """Those that an export replaces. A user may have put a processor beside this run's own."""
+    if isinstance(out, Remote):
+        with shared_listings():
+            return [path for pattern in folder.OF_A_MODEL for path in out.glob(pattern)]
     files = folder.model_files(out)
     if files and not _is_of_the_run(out, trained):
         files += [out / name for name in folder.PROCESSOR_FILES if (out / name).is_file()]
-    return files
+    return [*files]
 
 
 def _is_of_the_run(out: Path, trained: Trained) -> bool:
@@ -86,7 +114,7 @@ def _has_starting_values(out: Path, model: Table, trained: Trained) -> bool:
     return False
 
 
-def require_no_last_tokenizer(out: Path, trained: Trained) -> None:
+def require_no_last_tokenizer(out: File, trained: Trained) -> None:
     """An export without its run's tokenizer must not remove what may be the last copy of that."""
     if (out / "tokenizer.json").exists() and (place := lost_tokenizer(trained.sources)):
         raise Refused(

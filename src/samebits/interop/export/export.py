@@ -12,7 +12,9 @@ from blake3 import blake3
 from samebits import job as jobs
 from samebits.config import Table
 from samebits.data import Dataset, Source, as_dataset, hub
+from samebits.data.bucket import File
 from samebits.data.links import LinkOutside
+from samebits.data.outputs import destination, whole_output
 from samebits.data.text.tokenizer import BYTES, TokenizerName, load_tokenizer
 from samebits.errors import Refused
 from samebits.interop.export.base import base_keys
@@ -42,16 +44,16 @@ from samebits.models.trained.lineage import (
 from samebits.models.trained.model import Trained
 from samebits.store import open_store
 from samebits.system import local_disk
-from samebits.userfiles import destination, expanded, whole_output
+from samebits.userfiles import expanded
 
 _OF_PROCESSORS = {"pixel_values", "input_features", "input_values", "flattened_patches"}
 
 
 class Exported(msgspec.Struct, frozen=True):
-    """`notes` say what the folder lacks, and why."""
+    """`notes` say what the folder lacks, and why. Files in a bucket are given by address."""
 
     step: int
-    files: tuple[Path, ...]
+    files: tuple[Path | str, ...]
     notes: tuple[str, ...]
 
 
@@ -84,20 +86,20 @@ def export(
     if dtype not in ("float32", "bfloat16"):
         raise Refused(f'dtype must be "float32" or "bfloat16", not {dtype!r}.')
     chosen = named_class(as_class)
-    out = destination(out)
+    place = destination(out)
     is_config = expanded(run).is_file()
     checkpoints, dataset = _checkpoints(run, step, average)
     if data is not None:
         dataset = as_dataset(data)
     trained = checkpoints[-1]
-    require_free(out, checkpoints, overwrite)
+    require_free(place, checkpoints, overwrite)
     notes: list[str] = []
     contents = contents_of(checkpoints, adapter, chosen, notes)
     contents, extras = _files_beside(contents, trained, adapter, dtype, tokenizer, notes)
     if chosen and contents.model:
         _require_class(extras[folder.CONFIG], chosen)
     if "tokenizer.json" not in extras:
-        require_no_last_tokenizer(out, trained)
+        require_no_last_tokenizer(place, trained)
     check = None
     if contents.config and contents.claims_stock:
         check = StockCheck(combined(checkpoints), contents.config, contents.prefix, dataset)
@@ -108,8 +110,8 @@ def export(
     config = folder.ADAPTER_CONFIG if adapter else folder.CONFIG
     main = config if config in extras else weights
     hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
-    with _removed_on_failure(out), whole_output(out / main, overwrite) as output:
-        file, hasher = output.open(out / weights), blake3()
+    with _removed_on_failure(place), whole_output(place / main, overwrite) as output:
+        file, hasher = output.open(place / weights), blake3()
         for piece in contents.encoded(dtype, on_progress):
             file.write(piece)
             hasher.update(piece)
@@ -132,14 +134,15 @@ def export(
         )
         extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(provenance))} | extras
         for name, content in extras.items():
-            output.open(out / name).write(content)
-        files = tuple(out / name for name in (weights, *extras))
-        outdated = [path for path in earlier_files(out, trained) if path not in files]
-        output.remove_all(lambda: earlier_files(out, trained))
+            output.open(place / name).write(content)
+        files = tuple(place / name for name in (weights, *extras))
+        outdated = [path for path in earlier_files(place, trained) if path not in files]
+        output.remove_all(lambda: earlier_files(place, trained))
     if outdated:
-        names = ", ".join(path.relative_to(out).as_posix() for path in outdated)
+        names = ", ".join(str(path).removeprefix(f"{place}/") for path in outdated)
         notes.append(f"Removed the earlier model's {names}.")
-    return Exported(trained.step or 0, files, tuple(notes))
+    named = tuple(path if isinstance(path, Path) else str(path) for path in files)
+    return Exported(trained.step or 0, named, tuple(notes))
 
 
 def _compare_adapter(
@@ -169,13 +172,13 @@ def _write(contents: ExportContents, path: Path) -> None:
 
 
 @contextmanager
-def _removed_on_failure(out: Path) -> Iterator[None]:
+def _removed_on_failure(out: File) -> Iterator[None]:
     """Leaves no empty folder where there was none."""
     is_new = not out.exists()
     try:
         yield
     except BaseException:
-        if is_new:
+        if is_new and isinstance(out, Path):
             with suppress(OSError):
                 out.rmdir()
         raise

@@ -7,6 +7,8 @@ import msgspec
 from blake3 import blake3
 
 from samebits.data import hub
+from samebits.data.bucket import file_at
+from samebits.data.downloads import folder_on_disk
 from samebits.errors import Refused
 from samebits.interop.export.class_names import named_class
 from samebits.interop.export.contents import EDITION, contents_of
@@ -20,7 +22,7 @@ from samebits.store.checkpoints.manifests import amendments_hash
 from samebits.store.checkpoints.reading import read_whole
 from samebits.store.log.entries import Rewound, Saved
 from samebits.store.log.run_log import RunLog
-from samebits.userfiles import expanded, opened
+from samebits.userfiles import opened
 
 
 class Step(msgspec.Struct, frozen=True):
@@ -64,7 +66,7 @@ def verify_export(
     export: str | os.PathLike[str], run: str | os.PathLike[str] | None = None
 ) -> ExportCheck:
     """Computes an export's weights again from `run`, or the run that it names, and compares."""
-    provenance = read_provenance(export := expanded(export))
+    provenance = read_provenance(export := folder_on_disk(file_at(export), ["*", "*/*.jinja"]))
     if not provenance.spec or not provenance.steps or not (run := run or provenance.run):
         raise Refused(
             f"{export} was exported from a config, so no run can vouch for it. "

@@ -35,7 +35,7 @@ _GENERATION = "generation_config.json"
 _DECODER_TOKENS = ("decoder_start_token_id", "forced_bos_token_id", "forced_eos_token_id")
 _TOKENIZER_CONFIG = "tokenizer_config.json"
 # What a folder can hold that transformers, or a server, would take for part of the model.
-_OF_A_MODEL = (
+OF_A_MODEL = (
     *(CONFIG, *hub.TOKENIZER_FILES, "tekken.json", ADAPTER_CONFIG, PROVENANCE),
     *("vocab.txt", "spiece.model", "sentencepiece.bpe.model", "spm.model", "bpe.codes"),
     *("source.spm", "target.spm", "target_vocab.json", "tiktoken.model", "tokenizer.model.v*"),
@@ -55,7 +55,7 @@ class TokenizerFiles(NamedTuple):
 
 def model_files(folder: Path) -> list[Path]:
     """The files in `folder` that hold or describe a model, `config.json` first."""
-    return [path for pattern in _OF_A_MODEL for path in folder.glob(pattern) if not path.is_dir()]
+    return [path for pattern in OF_A_MODEL for path in folder.glob(pattern) if not path.is_dir()]
 
 
 def encoded(keys: Table) -> bytes:

@@ -29,6 +29,7 @@ from samebits.graph.graph import Graph
 from samebits.interop.hf.folder import CONFIG, PROVENANCE, is_byte_tokenizer
 from samebits.interop.hf.settings import positions_in, text_settings, with_positions
 from samebits.store.evidence.ancestors import WEIGHTS_DIGEST
+from samebits.userfiles import address
 
 TOKENIZER = "tokenizer"  # in the sources: the fields of a `TokenizerName`
 CONTEXT = "context_length"  # in the sources: the longest of the models that the run descends from
@@ -60,11 +61,11 @@ def of_run(sources: Table, graph: Graph) -> Table:
     return keys | {CONTEXT: max(keys.get(CONTEXT, 0), longest_row(graph))}
 
 
-def of_folder(folder: Path) -> Table:
-    """What a folder of weights, such as an export, hands on."""
+def of_folder(folder: Path, name: str) -> Table:
+    """What a folder of weights, such as an export, hands on. All hosts find it by its `name`."""
     keys: Table = {}
     if folder.is_dir() and find_tokenizer(folder).exists():
-        keys = of_sources({"data": {"tokenizer": str(folder)}})
+        keys = of_sources({"data": {"tokenizer": address(name) or str(folder)}})
     if (folder / CONFIG).exists():
         keys[CONTEXT] = positions_in(hub.read_json(folder / CONFIG))
     elif (folder / PROVENANCE).exists():

@@ -11,14 +11,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.config import Table
+from samebits.data.bucket import File, file_at
+from samebits.data.downloads import folder_on_disk
+from samebits.data.hub import TOKENIZER_FILES
 from samebits.errors import Damaged, Refused
 from samebits.graph.nodes import Shape
-from samebits.interop.hf.folder import ADAPTER_CONFIG
+from samebits.interop.hf.folder import ADAPTER_CONFIG, PROVENANCE
 from samebits.models.arrays import FromArrays
 from samebits.models.files import from_files
 from samebits.models.peft import FromAdapter
 from samebits.models.places import HEAD, SourceRows, published_places
 from samebits.models.trained import lineage
+from samebits.models.trained.addresses import holds_weights
 from samebits.models.trained.combining import combined
 from samebits.models.trained.model import Trained
 from samebits.store.evidence.ancestors import WEIGHTS_DIGEST
@@ -171,7 +175,7 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
     source, step = table["weights"], table.get("weights_step")
     if step is not None and (type(step) is not int or step < 0):
         raise Refused(f"model.weights_step must be a step, not {step!r}.")
-    if "://" in source or has_log(Path(source)):
+    if not holds_weights(source) and ("://" in source or has_log(Path(source))):
         trained = Trained.from_run(source, step)
         if step is None and not trained.step:
             raise Refused(
@@ -185,13 +189,20 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
         return arrays, table | {"weights_step": trained.step}
     if step is not None:
         raise Refused(f"{source} is not a run, so it has no step {step}.")
-    if Path(source, ADAPTER_CONFIG).exists():
-        arrays = FromAdapter(Path(source), table)
+    path = _on_disk(file_at(source))
+    if (path / ADAPTER_CONFIG).exists():
+        arrays = FromAdapter(path, table)
         arrays.lineage = [lineage.of_sources({"model": arrays.base})]
     else:
-        arrays = from_files(Path(source))
-    arrays.lineage.insert(0, lineage.of_folder(Path(source)))
+        arrays = from_files(path)
+    arrays.lineage.insert(0, lineage.of_folder(path, source))
     return arrays, table
+
+
+def _on_disk(weights: File) -> Path:
+    if weights.is_file():
+        return folder_on_disk(weights.parent, [weights.name, PROVENANCE]) / weights.name
+    return folder_on_disk(weights, ["*.safetensors", "*.json", *TOKENIZER_FILES])
 
 
 class StateDict(dict[str, NDArray[Any]]):

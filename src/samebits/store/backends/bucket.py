@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cache, cached_property, partial
+from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 import obstore
@@ -35,6 +36,7 @@ _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _EXISTS = "<Code>(PreconditionFailed|ConditionNotMet|BlobAlreadyExists)<"
 _NOT_STORED = "Its upload was confirmed, as by a gateway's page, but it is not there"
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
+_LEAST_PART, _MOST_PARTS = 16 << 20, 10_000  # of an upload. S3 allows no more parts.
 _RACERS = 4
 _RACES = 40  # Two pools of one size showed in three races of four.
 _MOST_HASHED = 8 << 20  # bytes. For more, a request is quicker than an MD5.
@@ -52,7 +54,7 @@ _AT_ONCE: "BackoffConfig" = {
 class Bucket:
     """Creates an object with one `If-None-Match` request.
 
-    There are no multipart uploads: they can't be conditional here, and a killed one leaves parts
+    A run has no multipart uploads: they can't be conditional here, and a killed one leaves parts
     that no listing shows. Shards are kept small enough for one request.
 
     A gateway may answer any request with a page of its own, with status 200 and an ETag. So a reply
@@ -77,6 +79,17 @@ class Bucket:
             created = self._transfer("upload", partial(self._put, self._patient_client, name, data))
         self._sync(name)
         return created
+
+    def upload(self, name: str, path: Path) -> None:
+        """A user's output, of any size, in the place of any object with its name."""
+        size = path.stat().st_size
+        part = max(_LEAST_PART, -(-size // _MOST_PARTS))
+        with self._translated():
+            reply = obstore.put(self._patient_client, name, path, chunk_size=part)
+        head = self._head(name)
+        if not (head and reply["e_tag"] and Listed(size, 0, reply["e_tag"]).is_of(head)):
+            raise OSError(_NOT_STORED)
+        self._sync(name)
 
     def settle(self, name: str) -> None:
         """MinIO acknowledges an object before the rename that shows it has reached the disk, and

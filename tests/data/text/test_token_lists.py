@@ -1,0 +1,104 @@
+"""`prepare` takes documents that are tokens already."""
+
+import json
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits import Refused
+from tests import needs
+
+IDS = [[5, 6, 7], [], [8], None, [255, 0, 9, 10]]
+FLAT = [5, 6, 7, 8, 255, 0, 9, 10]
+
+
+def saved(folder, suffix, kind=None, **columns):
+    path = folder / f"in{suffix}"
+    if suffix == ".jsonl":
+        rows = (dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True))
+        path.write_text("\n".join(map(json.dumps, rows)))
+        return path
+    arrow = needs.module("pyarrow")
+    table = arrow.table({name: arrow.array(x, kind and kind(arrow)) for name, x in columns.items()})
+    if suffix == ".parquet":
+        needs.module("pyarrow.parquet").write_table(table, path)
+    else:
+        needs.module("pyarrow.feather").write_feather(table, path)
+    return path
+
+
+def prepared(path, **options):
+    out = path.with_name("out.npy")
+    done = samebits.prepare(path, out, field="input_ids", **options)
+    return np.load(out).tolist(), done.mask and np.load(done.mask).astype(int).tolist()
+
+
+@pytest.mark.parametrize(
+    ("suffix", "kind"),
+    [
+        (".jsonl", None),
+        (".feather", None),
+        (".parquet", lambda arrow: arrow.list_(arrow.int32())),
+        (".parquet", lambda arrow: arrow.large_list(arrow.uint16())),
+    ],
+)
+def test_the_tokens_are_kept_as_they_are_with_their_boundaries(tmp_path, suffix, kind):
+    assert prepared(saved(tmp_path, suffix, kind, input_ids=IDS), pack=True) == (FLAT, None)
+    assert np.flatnonzero(np.load(tmp_path / "out.documents.npy")).tolist() == [0, 3, 4]
+
+
+@pytest.mark.parametrize("suffix", [".jsonl", ".parquet"])
+@pytest.mark.parametrize(
+    "targets",
+    [
+        {"labels": [[-100, 2, 3, -100], [0, -100, -100, 6]]},
+        {"completion_mask": [[0, 1, 1, 0], [0, 0, 0, 1]]},
+        {"assistant_masks": [[False, True, True, True], [True, True, False, True]]},
+    ],
+    ids=lambda each: next(iter(each)),
+)
+def test_padding_goes_and_labels_become_the_mask(tmp_path, suffix, targets):
+    ids, kept = [[1, 2, 3, 0], [0, 0, 5, 6]], [[1, 1, 1, 0], [0, 0, 1, 1]]
+    path = saved(tmp_path, suffix, input_ids=ids, attention_mask=kept, **targets)
+    assert prepared(path, seq=2) == ([[1, 2, 3], [5, 6, 0]], [[0, 1, 1], [0, 1, 0]])
+
+
+def test_a_class_label_is_no_mask(tmp_path):
+    assert prepared(saved(tmp_path, ".parquet", input_ids=[[1, 2]], labels=[1])) == ([1, 2], None)
+
+
+@pytest.mark.parametrize("suffix", [".jsonl", ".parquet"])
+@pytest.mark.parametrize(
+    ("columns", "problem"),
+    [
+        ({"input_ids": [[1, 256]]}, "token 256, outside .* --tokenizer"),
+        ({"input_ids": [[1, -1]]}, "token -1"),
+        ({"input_ids": [[1, None]]}, "None in its field"),
+        ({"input_ids": [[1.0, 2.0]]}, "1.0 in its field"),
+        ({"input_ids": [[[1], [2]]]}, "an array in its field"),
+        ({"labels": [[2, -100]]}, "Don't shift"),
+        ({"labels": [[1]]}, "2 tokens, but 1 values"),
+        ({"attention_mask": [[1, 2]]}, "other values than 0 and 1"),
+        ({"position_ids": [[0, 0]]}, "several documents"),
+        ({"loss_mask": [[0, 1]]}, "'loss_mask', which samebits doesn't read"),
+    ],
+)
+def test_what_could_be_misread_is_refused(tmp_path, suffix, columns, problem):
+    with pytest.raises(Refused, match=problem):
+        prepared(saved(tmp_path, suffix, **{"input_ids": [[1, 2]]} | columns))
+    assert not (tmp_path / "out.npy").exists()
+
+
+@pytest.mark.parametrize("length", [2, 600_000])
+def test_labels_of_later_documents_are_never_dropped(tmp_path, length):
+    path = saved(tmp_path, ".jsonl", input_ids=[[1] * length, [2, 3]], labels=[None, [-100, 3]])
+    try:
+        assert prepared(path)[1][-3:] == [1, 0, 1]
+    except Refused as refusal:
+        assert length > 2 and "Only later documents" in str(refusal)
+
+
+def test_a_table_is_not_taken_for_a_token_file(tmp_path):
+    with pytest.raises(Refused, match=r"prepare on it, with the --field .* its tokens"):
+        samebits.Tokens(saved(tmp_path, ".parquet", input_ids=IDS), seq=2, vocab=256)
