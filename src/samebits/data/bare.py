@@ -22,7 +22,7 @@ _CONTROLS = re.compile(r"[\x00-\x08\x0e-\x1f\ufffd]")
 _CONTAINERS = {
     rb"LITPKDS": "a packed chunk of lit-gpt or TinyLlama, with a header of 24 bytes",
     rb".{4}\x00{4}\{\s*\"": "a safetensors file",
-    rb"(.{4})?\{\s*\"\w+\"\s*:": "a format with a header in JSON",
+    rb"(.{4})?\{\s*\"\w+\"\s*:.*[\x00-\x08]": "a format with a header in JSON",
     rb"\x04\x22\x4d\x18|7z\xbc\xaf\x27\x1c": "compressed with LZ4 or 7-Zip",
     rb".{257}ustar": "a tar archive",
     rb"\x80[\x04\x05]\x95.{4}\x00{4}|\x80[\x02\x03](c[a-z_]{5}|[\]}]q\x00|\x8a\nl)": "a pickle",
