@@ -55,4 +55,6 @@ A fleet's leader now does that on its timer, or when the log or the number of ho
 - A leader that was left out told itself so at every look. The message made it look again, and the agent never returned. The schedules with one bad host found it.
 - The time of the first full save included the hosts' start. Interim saves wait ten times that, so a long chain got no new base.
 - A new leader logged only the quarantines of hosts that had called it. The leader that had just stepped down for its own quarantine was not among them.
+- A store that lost every increment would have had a new generation and a full save for ever. A second loss before any increment now counts as a failure of the store.
+- Backups hid a host whose ranks hung, so it stayed in the fleet and computed nothing.
 - The last step is an increment before it is a full save, and idle hosts were told at once that the job had finished. A launcher ends its other hosts a time-out after that.

@@ -255,7 +255,9 @@ class Follower:
         """
         context, last = self._context, self._ping
         member = last and ping.serial > last.serial and ping.generation == last.generation > 0
-        if member and not (self._greeted or self.leaving or context.generation):
+        if member and not (
+            self._greeted or self.leaving or context.generation or ping.orders.fleet
+        ):
             self._greeted = True
             text = (
                 f"Host {context.name} is admitted. It joins once the job has saved its"

@@ -1,6 +1,7 @@
 """A fleet's joins, notices, losses and troubles end no other host's processes."""
 
 import pytest
+from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Refused, SamebitsError, Unavailable
@@ -142,6 +143,30 @@ def test_a_leader_whose_shards_stand_still_steps_down():
     assert set(fleets(world)) == {1} and not restarted(world)
 
 
+@pytest.mark.parametrize("place", ["start", "room", "leaf"])
+def test_a_host_whose_ranks_hang_is_left_out_though_it_holds_up_no_step(place):
+    world = training(watchdog=10.0)
+    if place == "start":
+        (host := Host(world, joining=True)).illness = "load", "hang", None
+    else:
+        toy = (host := an_owner(world)).ranks.toy
+        report, toy.leaf_seconds = toy.report, 1e9
+        toy.report = lambda: replace(report(), room=int(place == "leaf" and not toy.leaves))
+    assert world.run(40, lambda: "left out" in notices(host))
+    assert "computed no leaf" in notices(host)
+    assert (fleets(world), restarted(world)) == ([1], set())
+
+
+def test_a_leader_with_too_little_memory_lets_another_lead():
+    world = a_fleet()
+    hosts = world.launch(4, joining=True)
+    assert world.run(5, lambda: any(host.agent.is_leader for host in hosts))
+    small = next(host for host in hosts if host.agent.is_leader)
+    world.fleet_planner.too_small.add(small.name)
+    go_on(world, 10)
+    assert fleets(world) == [1, 1] and world.leader is not small
+
+
 @roles
 def test_a_killed_process_restarts_only_its_own_host(role):
     world = training()
@@ -157,6 +182,7 @@ def test_a_host_that_keeps_failing_is_left_out(role):
     go_on(world, 12)
     assert [out.name for out in state_of(world).current.quarantined] == [host.name]
     assert set(fleets(world)) == {1} and restarted(world) == {host.name}
+    assert len(fleets(world)) <= 2 and notices(host).count(f"Host {host.name} is left out") <= 3
 
 
 def test_a_joiner_that_cannot_start_is_dismissed_alone():

@@ -7,7 +7,7 @@ from samebits.arithmetic.selftest import WrongAnswer
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import Terminate
 from samebits.config import Checkpoints
-from samebits.errors import Diverged, NonFinite
+from samebits.errors import Diverged, NonFinite, Unavailable
 from samebits.fleet.messages import Differed, Member
 from samebits.history.rewind import rewind
 from samebits.results.spot_checks import Difference, Kind, Result
@@ -134,6 +134,19 @@ def test_a_lost_file_is_made_up_for_by_a_full_save_and_ends_no_process():
     go_on(world, 4)
     assert fleets(world) == [1, 1] and not restarted(world)
     assert saves(world, True)[1] >= step
+
+
+def test_a_store_that_loses_every_increment_ends_the_job():
+    def lose(name):
+        create(name)
+        if "-sums/" in name and name.endswith(".shard"):
+            world.disk.files[name] = b""
+
+    world = training()
+    create, world.promises.on_create = world.promises.on_create, lose
+    world.excuses.add(Unavailable)
+    world.finish(60)
+    assert {kind for kind, _ in errors(world.hosts)} == {Unavailable}
 
 
 def test_a_stop_that_finds_a_file_lost_saves_in_full():

@@ -126,13 +126,13 @@ class Changes:
                 membership.dismiss(name, outcome)
 
     def leave_out_laggards(self) -> None:
-        """Quarantines those that the table names, as far as the job can spare them."""
+        """Quarantines them, as far as the job can spare them."""
         context, tracker = self._context, self._tracker
         if context.lacks_store:
             self._store_back_at = context.now
         if context.now < self._store_back_at + context.timeout + tracker.longest_step:
             return  # Every owner stands still in an outage, and must then catch up.
-        named = {x: why for x, why in tracker.table.to_drop().items() if x in self._members.working}
+        named = {x: why for x, why in tracker.laggards().items() if x in self._members.working}
         names = list(named)[: max(self._spare, 0)]
         for name in names:
             reason = named[name]

@@ -85,7 +85,7 @@ class FleetMonitor:
         tracker = self.tracker
         tracker.taken = None
         is_lost = failure.exit_code == Unavailable.exit_code
-        if is_lost and not tracker.is_broken and self.running:
+        if is_lost and self.running and not (tracker.has_lost_a_file or tracker.is_broken):
             tracker.is_broken = True
             self._membership.tell_all(m.Notice(f"{failure.text} A full save follows."))
             self._end("the store had lost a file", keeps_the_fleet=True)

@@ -23,6 +23,7 @@ from samebits.store.checkpoints.retention import save_due
 from samebits.store.log.entries import Checkpoint, Place
 
 MOST_SAVES = 2  # under way, beyond which a step that is due for another waits
+IDLE_STEPS = 3  # and a watchdog, for which a host may be unable to finish a leaf
 
 
 class _Save(NamedTuple):
@@ -63,12 +64,15 @@ class FleetTracker(Tracker):
         self.chain = plan.chain
         self.taken: WholeStep | None = None
         self.is_broken = is_broken
+        self.has_lost_a_file = is_broken  # since the last increment
         self.to_check: Checkpoint | None = None  # an increment that a stop is about to rely on
         self.computing: set[str] = set()  # the hosts that have had the weights of an open step
         self._saves: dict[int, _Save] = {}
         self._full_at = now
         self._was_ready = False
         self._reports: dict[str, Report] = {}
+        self._able_at: dict[str, float] = {}  # when each host last seemed able to compute a leaf
+        self._unfinished: dict[str, set[int]] = {}  # the steps of its leaves since its last result
 
     @property
     def ready(self) -> bool:
@@ -111,6 +115,15 @@ class FleetTracker(Tracker):
         self.loaded.discard(host)
         self.computing.discard(host)
         self._reports.pop(host, None)
+        self._able_at.pop(host, None)
+        self._unfinished.pop(host, None)
+
+    def laggards(self) -> dict[str, str]:
+        """The hosts to leave out, and why. Backups hide one whose ranks hang from the table."""
+        now, watchdog = self._context.now, self._context.setup.settings.cluster.watchdog
+        since = self.stepped_at - watchdog - IDLE_STEPS * self.longest_step
+        idle = (name for name in self.workers if self._able_at.setdefault(name, now) < since)
+        return dict.fromkeys(idle, "computed no leaf") | self.table.to_drop()
 
     def add(self, host: str, report: Report) -> None:
         now, last = self._context.now, self._reports.get(host, Report(0, Serial()))
@@ -119,6 +132,12 @@ class FleetTracker(Tracker):
         self.loaded.add(host)
         if report.ready:
             self.computing.add(host)
+        unfinished = self._unfinished.setdefault(host, set())
+        unfinished.update(leaf.id.step for leaf in report.leaves)
+        if has_result := any(leaf.result for leaf in report.leaves):
+            unfinished.clear()
+        if has_result or (report.ready and report.room and len(unfinished) < IDLE_STEPS):
+            self._able_at[host] = now
         if report.facts or (report.moves, report.leaves) != (last.moves, last.leaves):
             self.moved_at = now
 
@@ -151,6 +170,7 @@ class FleetTracker(Tracker):
         """The step that was taken is committed."""
         now, saving = self._context.now, self.plan.saving
         self.chain, self.taken, self.moved_at = chain, None, now
+        self.has_lost_a_file = False
         self.table.on_committed(chain)
         has_room = is_affordable(chain, self._context.setup.full_bytes)
         if self.reached == self.plan.until or save_due(self.reached, saving):
