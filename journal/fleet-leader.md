@@ -29,7 +29,9 @@ The price: a joiner that fails its self-test restarts the fleet, though it sent 
 
 **A host that has gone has no address in the log.** It must stay named for two steps. Without a mark, a new leader would probe for it and wait, and `status` would list it.
 
-**A leader works.** Its decisions are spot-checked through its own host's processes. So one whose host is in quarantine steps down.
+**A leader works.** Its decisions are spot-checked through its own host's processes. So one whose host is in quarantine steps down once a step waits for that.
+At first it stepped down at once. With two hosts and a damaged chain, each then failed twice, was left out and handed over the lease, and no leader ever saw both fail: the job ended where it should have gone back
+a step. One of about 1,800 schedules found that. A leader now stays, and takes its own host back, while all working hosts are in quarantine too.
 
 **Which jobs.** A leaf's frames cost about 3.4 core-nanoseconds a value to round, code, send and add, by the figures that the design's review measured. Passes of 6,000 operations a value take 18 to 30 at 200 to 330 GFLOP/s a core.
 That is about 1,000 tokens a leaf. The other limit, 2 TFLOP a leaf, is a guess at where the leader's timer and two log entries a step stop mattering. Neither has been measured against the other step.

@@ -7,7 +7,7 @@ from samebits.arithmetic.selftest import WrongAnswer
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import Terminate
 from samebits.config import Checkpoints
-from samebits.errors import Diverged, NonFinite, Unavailable
+from samebits.errors import Damaged, Diverged, NonFinite, Refused, Unavailable
 from samebits.fleet.messages import Differed, Member
 from samebits.history.rewind import rewind
 from samebits.results.spot_checks import Difference, Kind, Result
@@ -171,6 +171,21 @@ def test_damage_that_an_heir_meets_sends_the_job_back_to_a_whole_checkpoint():
     go_on(world, 3, seconds=60)
     assert world.promises.generations[-1].checkpoint.step == damaged.step - 1
     assert damaged in state_of(world).damaged
+
+
+@pytest.mark.parametrize("illness", ["misreads", "may not write"])
+def test_two_hosts_that_fail_in_turn_are_judged_by_one_leader(illness):
+    """A leader that stepped down whenever it was left out would forget who else had failed."""
+    world = training(2, timeout=3.0)
+    leader, (other,) = world.leader, members(world)
+    world.excuses |= {Damaged, Refused}
+    other.illness = schedules.ILLNESSES["flips bits"]
+    assert world.run(5, lambda: state_of(world).current.quarantined)
+    leader.illness = other.illness = schedules.ILLNESSES[illness]
+    schedules.kill_rank(world, leader)
+    damage = leader.agent._election.leader._policy.damaged
+    assert world.run(10, lambda: damage or state_of(world).ended)
+    assert {each.leader for each in world.promises.generations} == {leader.name}
 
 
 @pytest.mark.parametrize("ahead", [None, 5])

@@ -39,6 +39,7 @@ class Changes:
         self.troubles: dict[str, m.Trouble] = {}
         self.last_loss = ""
         self.lacks_joiners = False  # whether the job needs a host that it can't take in
+        self._own_host_is_unfit = False
         self._troubled_at = 0.0
         self._joiners: set[str] = set()  # that are new to the job, until they have begun
         if len(new := self._newcomers(members.working)) < len(members.working):
@@ -125,13 +126,13 @@ class Changes:
                     self._drop([name], f"host {name} left")
                 membership.dismiss(name, outcome)
 
-    def leave_out_laggards(self) -> None:
+    def leave_out_laggards(self) -> list[str]:
         """Quarantines them, as far as the job can spare them."""
         context, tracker = self._context, self._tracker
         if context.lacks_store:
             self._store_back_at = context.now
         if context.now < self._store_back_at + context.timeout + tracker.longest_step:
-            return  # Every owner stands still in an outage, and must then catch up.
+            return []  # Every owner stands still in an outage, and must then catch up.
         named = {x: why for x, why in tracker.laggards().items() if x in self._members.working}
         names = list(named)[: max(self._spare, 0)]
         for name in names:
@@ -139,11 +140,22 @@ class Changes:
             term = self._policy.leave_out([name], f"it {reason}", round(tracker.longest_step))
             self._drop([name], f"host {name} {reason}{term}")
         self.tell_the_left_out(names)
+        return names
 
-    def is_left_out(self, name: str) -> bool:
-        """Whether it is in quarantine, and the job can do without it."""
-        is_idle = name not in self._members.working and self._spare >= 0
-        return is_idle and name in self._policy.quarantine
+    def needs_another_leader(self) -> bool:
+        """Whether a step waits for this leader's own host, and that is to stay left out.
+
+        The next leader forgets who has failed, so this one stays if all others are in quarantine.
+        """
+        me, quarantine = self._context.name, self._policy.quarantine
+        if not (self._awaits_own_host() and me in quarantine and self._spare >= 0):
+            return False
+        return self._own_host_is_unfit or not all(x in quarantine for x in self._members.working)
+
+    def _awaits_own_host(self) -> bool:
+        """A leader's decisions are spot-checked through its own host's processes."""
+        is_idle = self._context.name not in self._members.working
+        return is_idle and bool(self._tracker.table.checks.conclusions)
 
     def tell_the_left_out(self, names: Collection[str]) -> None:
         for out in self._policy.quarantine.entries(self._membership.members.keys() & names):
@@ -210,6 +222,8 @@ class Changes:
         names = [name for name in idle if name not in quarantine]
         needed = max(-self._spare - len(names), 0)
         names += [out.name for out in quarantine.entries(idle)[:needed]]
+        if self._awaits_own_host() and not self.needs_another_leader():
+            names += {self._context.name}.intersection(idle).difference(names)
         pongs = (members[name].pong for name in names if name not in self.troubles)
         return [pong for pong in pongs if not (pong.generation or pong.spec)]
 
@@ -228,7 +242,9 @@ class Changes:
                 self._members.joining[peer.name] = Stay(peer, shape.ranks, shape.threads, shape)
 
     def _pass_over(self, peers: list[Peer], doubted: list[Peer]) -> None:
-        self.lacks_joiners |= any(peer.name in self._policy.quarantine for peer in peers)
+        were_needed = self._spare < 0 and any(x.name in self._policy.quarantine for x in peers)
+        self.lacks_joiners |= were_needed
+        self._own_host_is_unfit |= any(peer.name == self._context.name for peer in peers)
         self._policy.on_placed(peers, (), doubted)
         self.tell_the_left_out([peer.name for peer in peers])
 

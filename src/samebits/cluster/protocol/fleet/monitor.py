@@ -177,9 +177,8 @@ class FleetMonitor:
     def _go_on_with_others(self, state: RunState) -> None:
         context, changes, tracker = self._context, self._changes, self.tracker
         changes.release(state)
-        changes.leave_out_laggards()
-        # A leader's decisions are checked through its own host's processes.
-        if changes.is_left_out(context.name) and not self.steps_down:
+        is_laggard = context.name in changes.leave_out_laggards()
+        if (is_laggard or changes.needs_another_leader()) and not self.steps_down:
             changes.tell_the_left_out([context.name])
             self.steps_down = changes.last_loss or f"the leader {context.name} was left out"
         if not tracker.stopping and (others := changes.take_in_joiners(state)):
