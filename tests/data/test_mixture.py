@@ -244,7 +244,7 @@ def test_a_mixture_resumes_at_any_size_forks_and_replays(config, tmp_path):
     samebits.train(config, run, ranks=3)
     assert steps(run) == steps(one)
     changes = {"train.batch": 6, "data.sources.notes.weight": 2}
-    with pytest.raises(Refused, match="mixture"):
+    with pytest.raises(Refused, match=r"data\.sources\.notes\.weight"):
         samebits.train(config, run, ranks=1, overrides=["data.sources.notes.weight=2"])
     samebits.fork(run, config, fork, step=4, overrides=changes)
     samebits.train(config, fork, ranks=2, overrides=changes)
