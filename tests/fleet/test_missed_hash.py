@@ -41,6 +41,7 @@ def disputes(run):
 def trains_on_after_a_dispute(run):
     run.wait(lambda: disputes(run), "a dispute")
     step = disputes(run)[0].step
+    assert len(disputes(run)[0].doubted) == 1 and not run.state.damaged
     run.wait(lambda: run.state.step > step + 3 and not run.state.rechecks.dispute, "later steps")
     last = run.records[-1]
     assert last.digest == reference_digest(last.step, run.overrides)
