@@ -25,6 +25,7 @@ from samebits.job import Job
 from samebits.optim.state_shards import shards_of
 from samebits.results.spot_checks import Turns
 from samebits.store.backends.files import Buffer, Store
+from samebits.system import machine
 from samebits.system.loop import Callback, Loop
 from samebits.system.spool import Spool
 from samebits.transport import peers
@@ -95,7 +96,7 @@ class HostProcess:
             me.name,
             self._peers,
             shape.owner_bytes,
-            cores,
+            machine.core_count(),  # A commit waits for Muon, even if passes can't use every core.
             evaluation,
             self._reports.soon,
             loop.throw,
