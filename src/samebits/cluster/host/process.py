@@ -10,7 +10,6 @@ import platform
 import signal
 import socket
 import time
-from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -24,9 +23,9 @@ from samebits.arithmetic.machine import ORACLE, instruction_sets
 from samebits.cluster.host import forkserver, writers
 from samebits.cluster.host.control_channel import ControlChannel
 from samebits.cluster.host.facts import terms_of
-from samebits.cluster.host.fleet_planner import JobPlanner
 from samebits.cluster.host.gate import Gate
 from samebits.cluster.host.notices import POLL_SECONDS, Notices, Preemption
+from samebits.cluster.host.planner import Planner
 from samebits.cluster.host.rank import Stopping
 from samebits.cluster.host.secret import agree_on_secret
 from samebits.cluster.host.store_client import StoreClient
@@ -41,20 +40,15 @@ from samebits.cluster.protocol.actions import (
     Terminate,
 )
 from samebits.cluster.protocol.agent import Agent, Setup
-from samebits.cluster.protocol.colocation import host_shapes
-from samebits.cluster.protocol.context import STORE_PATIENCE, Resize
+from samebits.cluster.protocol.context import STORE_PATIENCE
 from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.config import Settings
-from samebits.errors import Damaged, NoMemory, Refused, SamebitsError, Unavailable
+from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.fleet.messages import Table
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
-from samebits.job.amended import Change, change_for, held_out_record, needs_change
-from samebits.job.feeding import NO_WHOLE_MODEL, require_a_whole_model
-from samebits.layout.layout import Layout
-from samebits.planning.choose import choose_layout
+from samebits.job.amended import Change, held_out_record, needs_change
 from samebits.planning.costs import checkpoint_bytes
-from samebits.planning.moves import RECENT_CHANGES, Earlier, until_next_change
 from samebits.spec import Spec, differences
 from samebits.store import Store, probe
 from samebits.store.evidence.findings import FindingFile
@@ -123,15 +117,13 @@ class Host:
         self._finding_file = FindingFile(launch.store.url, launch.job.spec.hash)
         self._result: m.Outcome | m.Failure | None = None
         self._plan: GenerationPlan | None = None
-        self._starts: deque[float] = deque(maxlen=RECENT_CHANGES)  # when it heard of generations
+        self._planner = Planner(launch.job, launch.store, self._settings, self._amendments)
         self._stepped = 0
         self._last_step = self._slowest_step = 0.0  # in seconds
         self._stepping = False
         self._activity, self._moved_at = m.Activity(), 0.0
         self._rescued_until = 0.0  # Moves up to then may be those of a hung step's save.
         self._starting: StartRanks | None = None  # while the amended job is being opened
-        self._changes: dict[bytes, Change] = {}  # the last one, by its amendments
-        self._planned: tuple[tuple[Amended, ...], Spec] = (), launch.job.spec
 
         ip, first = launch.address
         slots = range(1, launch.ranks_per_host[index] + 1)
@@ -201,7 +193,7 @@ class Host:
         with suppress(Damaged, Unavailable):  # The protocol meets those too, and knows what to do.
             state = RunLog(self._launch.store.with_patience(0)).state
             if state.live and (amendments := state.amendments_through(state.saved)):
-                change = self._open_amended(amendments)
+                change = self._planner.open_amended(amendments)
                 if isinstance(change, m.Failure):
                     raise change.error()
 
@@ -240,8 +232,8 @@ class Host:
             has_delay=bool(job.spec.train.delay),
             has_held_out=job.held_out is not None or bool(job.held_out_sets),
             remote=launch.store.backend.remote,
-            place=self._place,
-            fleet_planner=JobPlanner(self._amended_job, self._amended_spec, self._settings),
+            place=self._planner.place,
+            fleet_planner=self._planner,
             differences=lambda a, b: differences(Spec.decode(a), Spec.decode(b)),
             versions={
                 "samebits": samebits.__version__,
@@ -294,43 +286,8 @@ class Host:
     def _settings(self) -> Settings:
         return (self._agent or self._launch).settings
 
-    def _amended_spec(self) -> Spec:
-        """The one that this host, as the leader, is to plan for."""
-        amendments = self._agent.amendments if self._agent else ()
-        if not amendments:
-            return self._launch.job.spec
-        if amendments != self._planned[0]:
-            self._planned = amendments, RunLog(self._launch.store).spec_after(amendments)
-        return self._planned[1]
-
-    def _amended_job(self) -> Job | None:
-        job, amendments = self._launch.job, self._agent.amendments if self._agent else ()
-        if not needs_change(job, amendments):
-            return job
-        change = self._open_amended(amendments)
-        return None if isinstance(change, m.Failure) else change.applied(job)
-
-    def _place(
-        self, hosts: Sequence[Peer], resize: Resize | None
-    ) -> tuple[dict[str, Any], tuple[int, ...]]:
-        spec, wishes = self._amended_spec(), self._settings().layout
-        if resize and resize.on_every_host:
-            wishes = msgspec.structs.replace(wishes, tp=1)
-        earlier = None
-        if resize and resize.layout.get("stages"):
-            seconds = until_next_change([*self._starts], time.monotonic()) if resize.may_move else 0
-            earlier = Earlier(msgspec.convert(resize.layout, Layout), resize.places, seconds)
-        shapes = host_shapes(hosts)
-        layout = choose_layout(spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
-        is_split = not any(map(layout.holds_whole_model, range(len(hosts))))
-        if resize and self._launch.job.feeder and is_split:
-            # A running job goes on with whichever hosts are left, and a feed needs a whole model.
-            wishes = msgspec.structs.replace(wishes, tp=1)
-            layout = choose_layout(spec, shapes, wishes, resizing=True)
-            if not any(map(layout.holds_whole_model, range(len(hosts)))):
-                raise NoMemory(NO_WHOLE_MODEL)
-        require_a_whole_model(self._launch.job, map(layout.holds_whole_model, range(len(hosts))))
-        return msgspec.to_builtins(layout), layout.ranks
+    def _amendments(self) -> tuple[Amended, ...]:
+        return self._agent.amendments if self._agent else ()
 
     def _tick(self) -> None:
         if self._agent:
@@ -353,10 +310,10 @@ class Host:
                 self._plan, self._stepped = action.plan, action.plan.step
                 self._stepping = not action.plan.fleet  # A fleet's stop waits for no step.
                 self._starting = action
-                self._starts.append(time.monotonic())
+                self._planner.starts.append(time.monotonic())
                 self._leave_if_denied()
                 if needs_change(self._launch.job, action.plan.amendments):
-                    opening = partial(self._open_amended, action.plan.amendments)
+                    opening = partial(self._planner.open_amended, action.plan.amendments)
                     self._in_background(opening, partial(self._start_ranks, action.plan))
                 else:
                     self._start_ranks(action.plan, Change(self._launch.job.spec))
@@ -369,10 +326,9 @@ class Host:
                 ended = min(self._rescued_until, time.monotonic() + MOVE_DELAY)
                 self._rescued_until = math.inf if action.rescue else ended
                 self._pipe.send(action)
-            case Table() if not self._starting:  # It comes again with each heartbeat.
-                self._pipe.send(action)
             case Table():
-                pass
+                if not self._starting:  # It comes again with each heartbeat.
+                    self._pipe.send(action)
             case Show(news):
                 if isinstance(news, GenerationPlan):
                     self._note_keys(news)
@@ -403,21 +359,10 @@ class Host:
                 self._tell(m.Notice(f"This host may no longer write to {store.url}, so it leaves."))
                 self._terminate()
 
-        if len(self._starts) > 1:  # It has just proved that right, in order to join.
+        if len(self._planner.starts) > 1:  # It has just proved that right, in order to join.
             self._in_background(
                 partial(writers.is_denied, store, self._pair.public, patience), take
             )
-
-    def _open_amended(self, amendments: tuple[Amended, ...]) -> Change | m.Failure:
-        key, launch = msgspec.json.encode(amendments), self._launch
-        try:
-            change = self._changes.get(key) or change_for(
-                launch.job, RunLog(launch.store), amendments
-            )
-        except SamebitsError as error:
-            return m.Failure.of(error)
-        self._changes = {key: change}
-        return change
 
     def _start_ranks(self, plan: GenerationPlan, change: Change | m.Failure) -> None:
         start = self._starting

@@ -1,0 +1,99 @@
+"""A host's job as its amendments have made it, and the layouts that its leader asks for."""
+
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import msgspec
+
+from samebits.cluster.protocol.colocation import host_shapes
+from samebits.cluster.protocol.context import Resize
+from samebits.cluster.protocol.messages import Failure
+from samebits.cluster.protocol.plans import Peer
+from samebits.config import Settings
+from samebits.errors import NoMemory, SamebitsError
+from samebits.fleet import choice
+from samebits.fleet.shape import Shape
+from samebits.job import Job
+from samebits.job.amended import Change, change_for, needs_change
+from samebits.job.feeding import NO_WHOLE_MODEL, require_a_whole_model
+from samebits.layout.layout import Layout
+from samebits.planning.choose import choose_layout
+from samebits.planning.moves import RECENT_CHANGES, Earlier, until_next_change
+from samebits.spec import Spec
+from samebits.store import Store
+from samebits.store.log.entries import Amended
+from samebits.store.log.run_log import RunLog
+
+Amendments = tuple[Amended, ...]
+
+
+class Planner:
+    """It plans for the agent's present `settings` and `amendments`. Any call may take seconds."""
+
+    def __init__(
+        self,
+        job: Job,
+        store: Store,
+        settings: Callable[[], Settings],
+        amendments: Callable[[], Amendments],
+    ) -> None:
+        self._job, self._store = job, store
+        self._settings, self._amendments = settings, amendments
+        self.starts: deque[float] = deque(maxlen=RECENT_CHANGES)  # when it heard of generations
+        self._changes: dict[bytes, Change] = {}  # the last one, by its amendments
+        self._spec: tuple[Amendments, Spec] = (), job.spec
+
+    def open_amended(self, amendments: Amendments) -> Change | Failure:
+        key = msgspec.json.encode(amendments)
+        try:
+            change = self._changes.get(key) or change_for(
+                self._job, RunLog(self._store), amendments
+            )
+        except SamebitsError as error:
+            return Failure.of(error)
+        self._changes = {key: change}
+        return change
+
+    def spec(self) -> Spec:
+        if not (amendments := self._amendments()):
+            return self._job.spec
+        if amendments != self._spec[0]:
+            self._spec = amendments, RunLog(self._store).spec_after(amendments)
+        return self._spec[1]
+
+    def place(
+        self, hosts: Sequence[Peer], resize: Resize | None
+    ) -> tuple[dict[str, Any], tuple[int, ...]]:
+        spec, wishes = self.spec(), self._settings().layout
+        if resize and resize.on_every_host:
+            wishes = msgspec.structs.replace(wishes, tp=1)
+        earlier = None
+        if resize and resize.layout.get("stages"):
+            seconds = until_next_change([*self.starts], time.monotonic()) if resize.may_move else 0
+            earlier = Earlier(msgspec.convert(resize.layout, Layout), resize.places, seconds)
+        shapes = host_shapes(hosts)
+        layout = choose_layout(spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
+        is_split = not any(map(layout.holds_whole_model, range(len(hosts))))
+        if resize and self._job.feeder and is_split:
+            # A running job goes on with whichever hosts are left, and a feed needs a whole model.
+            wishes = msgspec.structs.replace(wishes, tp=1)
+            layout = choose_layout(spec, shapes, wishes, resizing=True)
+            if not any(map(layout.holds_whole_model, range(len(hosts)))):
+                raise NoMemory(NO_WHOLE_MODEL)
+        require_a_whole_model(self._job, map(layout.holds_whole_model, range(len(hosts))))
+        return msgspec.to_builtins(layout), layout.ranks
+
+    def serves(self, hosts: Sequence[Peer], has_checkpoint: bool) -> bool:
+        job, amendments = self._job, self._amendments()
+        if not self.spec().train.delay:  # This spares most jobs a wait for their amended data.
+            return False
+        if needs_change(job, amendments):
+            if isinstance(change := self.open_amended(amendments), Failure):
+                return False
+            job = change.applied(job)
+        return choice.serves(job, self._settings(), host_shapes(hosts), has_checkpoint)
+
+    def shapes(self, hosts: Sequence[Peer]) -> list[Shape | None]:
+        return choice.shapes_for(self.spec(), host_shapes(hosts), self._settings().layout)
