@@ -177,3 +177,116 @@ the fullest took 1.7 GiB more, which is within the second figure. On four small 
 Pipeline stages: their times are simulated, and have been compared with two clusters':
 on 16 hosts of 8 Zen 5 vCPUs, with AdamW and 48 rows, this model's third step took 183 s, where `plan` said 180.
 On 64, whose paces differed by a factor of two, steps took 147 s, where it said 118 for equal hosts. The cuts' slots, the paths and `plan` have changed since, and that comparison hasn't been repeated.
+
+# What left the page for 0.7.0
+
+The page keeps one table for each claim, with a command in `benchmarks/`. These sections compared releases, told a history, or came from experiments that nobody maintains. They have the words that they had.
+
+## 0.5.0 against earlier releases, from launch to exit
+
+```sh
+python journal/experiments/time_a_release.py 32 medium:1:6:train.precision=int8   # cores, then config:hosts:steps:overrides
+```
+
+These are committed tokens/s from launch to exit, with the start and all saves, as the median and range of three runs in turn on 32 Zen 3 vCPUs.
+S has 5.5M parameters and ran for 30 or 40 steps. M has 125M and ran for 6 or 7. Several hosts are processes of that machine, which talk TCP. "Late" means int8, integer sums, Muon and the delay.
+
+| Against | Job | That release | 0.5.0 | Ratio | Ratio after step 2 |
+|---|---|--:|--:|--:|--:|
+| 0.4.0 | S, fp32, a save every 10 steps | 50,145 (45,830-51,537) | 51,689 (48,737-53,084) | 1.03 | 1.05 |
+| | M, int8 | 3,532 (3,178-3,592) | 3,579 (3,280-3,717) | 1.01 | 0.98 |
+| | M, late, 4 hosts | 2,224 (2,090-2,346) | 2,550 (2,483-2,701) | 1.15 | 1.06 |
+| | S, late, 4 hosts | 49,379 (46,258-53,368) | 47,845 (45,083-50,607) | 0.97 | 0.97 |
+| | the same, with a save every 10 steps | 48,300 (47,875-52,272) | 50,004 (45,723-53,396) | 1.04 | 1.02 |
+| 0.4.0, with `int8-full` in 0.5.0 | M, int8 | 3,532 (3,178-3,592) | 3,967 (3,724-4,265) | 1.12 | 1.12 |
+| | M, late, 4 hosts | 2,224 (2,090-2,346) | 2,669 (2,618-2,944) | 1.20 | 1.13 |
+| the first complete commit, 01483c1 | S, fp32, a save every 10 steps | 34,832 (29,960-36,803) | 37,973 (34,232-47,054) | 1.09 | 1.17 |
+| | the same in bf16 | 35,958 (35,875-36,820) | 47,032 (40,004-47,580) | 1.31 | 1.39 |
+| | the same in fp32, on 4 hosts | 34,271 (20,955-34,390) | 41,013 (38,292-42,385) | 1.20 | 1.28 |
+| | M, fp32 | 1,895 (1,358-2,091) | 2,486 (2,187-2,534) | 1.31 | 1.38 |
+| 01483c1, with `int8-full` in 0.5.0 | S, bf16, a save every 10 steps | 35,958 (35,875-36,820) | 54,848 (47,909-57,613) | 1.53 | 1.68 |
+| | M, fp32 | 1,895 (1,358-2,091) | 3,418 (3,016-3,595) | 1.80 | 1.94 |
+
+With equal specs, 0.4.0 and 0.5.0 gave the same digests at every step. 01483c1 is older than the frozen arithmetic, and has other bits.
+0.5.0 is slower in one row because it saves every step there, which `checkpoint.sums = false` turns off. Other tenants disturbed two of the three rounds against 01483c1, hence those wide ranges. In the quiet round, the two ratios of M were 1.21 and 1.63.
+
+## Recovery on real hosts
+
+Seven digests up to step 39 were compared with runs without stages, and were equal. Four processes were killed, apparently for memory. A fix for that has not been confirmed on real hosts.
+[On 16 hosts without stages](changes-of-real-hosts.md), with another store, a single notice, silent host or join cost 13 to 22 s, and a silent leader 154 s.
+
+## Two weeks' worth of changes
+
+`python -m benchmarks.long_soak.simulated` plays the whole two weeks, 100,000 steps and 5,000 changes, with the real protocol and log but made-up ranks. Each of its steps is a checkpoint.
+
+| Tenth of the run | 1st | 4th | 7th | 10th |
+|---|--:|--:|--:|--:|
+| a follower's four processes: private MiB | 186 | 191 | 188 | 194 |
+| their descriptors; threads | 177; 9 | 177; 9 | 177; 9 | 177; 9 |
+| the leader's agent: private MiB | 49 | 70 | 109 | 143 |
+| a step: ms | 50 | 62 | 56 | 67 |
+| from a kill to a new step: s | 0.8 | 1.3 | 0.9 | 1.1 |
+| requests: a step; `status`; a resume | 31; 131; 1,090 | 44; 129; 1,323 | 42; 131; 1,395 | 51; 148; 1,263 |
+| `verify`: s | 0.7 | 7 | 16 | 14 |
+| simulated: requests a step | 60 | 62 | 61 | 63 |
+| simulated: KiB of log a step | 15 | 55 | 106 | 122 |
+
+The leader's memory was measured before [a fix to its handling of the log](two-weeks-on-one-machine.md), and the run has not been repeated.
+The store gains a checkpoint for each `checkpoint.keep_every` steps. Log entries grow, since they list those, the ranges of unchecked steps, and about the last thousand machines.
+
+## A loaded model, and whole commands
+
+`python journal/experiments/sampling_times.py bf16 3 CASE src` times SmolLM2-135M once it is loaded. These are milliseconds on a busy Zen 4
+machine, as the median and range of two or three runs. The first three cases had four cores, and the others three.
+
+| Case | What is timed | Time |
+|---|---|--:|
+| `memory` | reading as many bytes as the weights have | 6.0 (5.7-6.3) |
+| `decode` | a token after a short prompt, at 50% of the memory's speed | 12.0 (9.8-13.1) |
+| `long` | a token after 4,096, at 59% | 13.7 (12.4-19.3) |
+| `eight_samples` | the first token of eight samples of a prompt of 256 | 232 (218-246) |
+| `next_turn` | the first token after 16 more, in a chat of 1,000 | 68 (67-68) |
+| `choices` | four answers to each of four questions of 200 tokens | 617 (524-709) |
+
+`python journal/experiments/command_times.py 3 all src` times whole commands on that model, with its tokenizer cached. These are seconds on four cores of the same
+machine, whose load was over twice its cores. A figure with a range is the median of three runs, and the rest are single runs.
+
+| Case | What is timed | Time |
+|---|---|--:|
+| `first_token` | `generate`, for one token in fp32 | 3.9 (3.5-6.3) |
+| `python` | the same with `samebits.load`, in a new process | 3.3-3.7 |
+| `prompts` | `generate`, for up to 64 tokens after each of 16 uneven prompts | 13.7 |
+| `score_one` | `score`, for one short text | 3.6 (3.4-3.6) |
+| `score_many` | `score`, for 100 uneven texts | 10.6 |
+| `prepare_one` | `prepare`, for one short text | 1.2 (1.1-1.4) |
+| `texts` | `prepare`, for 40,000 uneven texts | 10.0 |
+| `chats` | `prepare`, for 4,000 chats of two exchanges | 5.5 |
+| `long_chats` | `prepare`, for 8 chats of 1,000 exchanges | 6.3 |
+
+On those cores, in single runs, an iteration of [the GRPO example](../docs/guides/feeds.md#grpo) took 1.01 times its sampling plus its step.
+Its 40 steps took the right answers among 640 new samples from 35% to 96%, and gave the same digests through four kills and four layouts.
+From `from_torch` to the end of step 1 took 32 and 37 s in two runs, with 8 rows of 128 tokens.
+
+## Experts and the hybrid in int8-full
+
+These use the commands of [the page's sections on experts and the hybrid](../docs/benchmarks.md#experts) with `--precision int8-full`, on Zen 4 cores of a very busy machine. Each run's tokens/s in forward and backward is listed. Equal runs differed by up to a third.
+
+| Ours | Against | Cores | Ours, tokens/s | The other's | Ratio | In whole steps |
+|---|---|--:|--:|--:|--:|--:|
+| a block of 64 experts, `--rows 2` | a dense block | 4 | 1,784, 2,110 | 2,602, 2,644 | 0.74 | 0.64 |
+| the same, and all tokens choose the same 8 | a dense block | 4 | 2,017, 2,102 | 2,602, 2,644 | 0.79 | 0.68 |
+| the layer alone, `--bare --rows 2` | a dense layer | 4 | 3,517, 2,568 | 6,146, 4,687 | 0.56 | 0.42 |
+| the hybrid, rows of 32,768 | a Llama | 4 | 450 | 237 | 1.9 | 1.9 |
+| the hybrid, rows of 2,048 | PyTorch in bf16 | 1 | 175, 167 | 109, 109 | 1.6 | 1.4 |
+| 64 experts, rows of 2,048 | PyTorch in bf16 | 1 | 587, 583 | 359, 319 | 1.7 | 1.1 |
+| 256 experts, rows of 8,192 | PyTorch in bf16 | 2 | 856 | 533 | 1.6 | 1.4 |
+
+Other work began on those cores during the runs of 32,768 tokens, so that ratio is the least certain.
+
+## Single measurements
+
+| What | Figure | Method |
+|---|---|---|
+| Error of SmolLM2's `fp32` gradients against float64, over a tensor's largest value | 4.0e-5 in the median tensor and 5.4e-4 in the worst. PyTorch has 3.6e-6 and 6.8e-5 | `python journal/experiments/gradient_error.py` |
+| Activations that a layer of the 2B model keeps for a row of 2,048 tokens | 177 MiB in `int8`, and 101 in `int8-full` | [counted](int8-full.md) |
+| The check against PyTorch of Qwen3.5-9B's shape, on three cores | 11 minutes, and 10.7 GiB with its activations on disk | [one run](large-imports.md) |

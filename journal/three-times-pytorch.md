@@ -117,7 +117,7 @@ Two or three rounds of the cut shapes on four busy cores were as unsteady, with 
 PyTorch's set-up for the new shape was tuned only on its cut form, in single runs. With compiled blocks it made 938 and 934 tokens/s, with the whole model compiled 954, uncompiled 855, and with tcmalloc 735.
 
 A run makes two full saves as soon as it starts, and the large shapes time only steps 3 and 4. So their figures can include a save that a long run makes every seven minutes. I didn't measure how much that costs them.
-[six_shapes.py](experiments/six_shapes.py) takes `int8:checkpoint.every=100` as a side, for whoever next has idle cores.
+[six_shapes.py](../benchmarks/six_shapes.py) takes `int8:checkpoint.every=100` as a side, for whoever next has idle cores.
 
 ## The table for 0.6.0
 
