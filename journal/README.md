@@ -21,7 +21,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 
 ## Bugs
 
-[bugs/](bugs) has a file for each bug since release 0.3.0: who found it, how it showed, its cause, its fix and its test. An open one says so.
+[The index of bugs](bugs/README.md) sorts them by mechanism, and lists the open ones. Each bug since release 0.3.0 has a file.
 
 - [What may be deleted](what-may-be-deleted.md)
 - [Finding a run's inputs](finding-inputs.md)
@@ -30,6 +30,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Leads that nobody has followed](leads.md)
 - [Deleting guesses](deleting-guesses.md)
 - [The smaller fixes of release 0.4.0, and what its fixes cost](fixes-of-0.4.0.md)
+- [Checking the fixes of 0.7.0](checking-the-fixes-of-0.7.0.md)
 
 ## Arithmetic and kernels
 
@@ -55,6 +56,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [int8-full: the output layer in integers, and activations in bfloat16](int8-full.md)
 - [Attention in integers](integer-attention.md)
 - [Three times PyTorch on one host](three-times-pytorch.md)
+- [Computing a saturated step again](uncapped-sums.md)
 
 ## Models and tracing
 
@@ -75,6 +77,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [A `forward` must be pure](pure_forward.md)
 - [Importing a model that no host can hold](large-imports.md)
 - [From an import to its first step](import-time.md)
+- [What comes with a run's weights](lineage.md)
 
 ## Tensor parallelism and ZeRO
 
@@ -164,6 +167,13 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Tests that failed only sometimes](racy-tests.md)
 - [The 9B job with rows of 8,192 tokens](rows-of-8192-on-real-hosts.md)
 - [Two weeks on one machine](two-weeks-on-one-machine.md)
+- [The watchdog counts moves](counting-moves.md)
+- [Encrypting the traffic between hosts](encryption.md)
+- [Requests between the hosts of a fleet](peers.md)
+- [The fleet's messages and its entry in the log](fleet-messages.md)
+- [A fleet's owner: states that never change, checked totals, and the first base](fleet-owner.md)
+- [A host needs only the run and its data](a-host-needs-only-the-run.md)
+- [Stored verdicts, and juries](stored-verdicts.md)
 
 ## The store and audits
 
@@ -188,6 +198,9 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Intents: a void is stored beside the checkpoints before it is logged](intents.md)
 - [One answer to what a checkpoint needs](what-a-checkpoint-needs.md)
 - [Auditing a model that no host holds](state-on-disk.md)
+- [A fork without its parent](a-fork-without-its-parent.md)
+- [Honest names for the log's entries](entry-names.md)
+- [Restoring a backup](restoring.md)
 
 ## Data and everyday use
 
@@ -213,6 +226,9 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Files as people save them](files-as-people-save-them.md)
 - [One decoder for all of a model's sequences](one-decoder.md)
 - [Shared prefixes, and the time of a token](sampling-speed.md)
+- [A bucket wherever a path works](a-bucket-for-a-path.md)
+- [Who reads a user's dataset class](who-reads-a-class.md)
+- [New folders, and quicker tests](folders-and-quick-tests.md)
 
 ## Measurements
 

@@ -5,7 +5,7 @@ exported weights and real rows. Its tests are in `tests/exporting/test_stock_cla
 
 It was open for such a patch of anything but the functions and layers of the model's own file, or `ROPE_INIT_FUNCTIONS`: of `ACT2FN`, say.
 A fresh copy of the file still shares the rest of transformers with the module.
-It is also open, with no fix tried, for a class of PyTorch's or a callable object as the patch, and for an own model over a patched file
+It was also open, with no fix tried, for a class of PyTorch's or a callable object as the patch, and for an own model over a patched file
 (`patches_in_the_modeling_file_still_export_as_llama`).
 
 **Found by:** a model tester of researchers' workflows (`export_config_hides_a_patched_rotary_or_a_removed_step`).

@@ -5,7 +5,7 @@ exported weights and real rows. Its tests are in `tests/exporting/test_stock_cla
 
 It was open for a subclass that changes its logits after its last layer, and neither returns them whole as `logits` nor gives them to
 `cross_entropy`. Nothing then shows where its logits end and its loss begins: a distillation divides them by a temperature too.
-It is also open for the positions and masks of one that joins rows or has fields of its own. Counting those was tried, and marked six harmless
+It was also open for the positions and masks of one that joins rows or has fields of its own. Counting those was tried, and marked six harmless
 subclasses (`harmless_subclasses_now_need_their_class`): they can't be told from data.
 
 **Found by:** a model tester of PyTorch's idioms (`export_of_a_subclass_runs_as_its_base_class`).

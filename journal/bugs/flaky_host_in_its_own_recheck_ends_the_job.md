@@ -6,7 +6,7 @@
 
 **Cause:** A step that differs doesn't show which host erred, or whether the log is wrong.
 
-**Open.** Barring the host that had failed was tried, and undone. If another host erred, it barred the sound one and voided its 600 sound steps, and with no spot checks the run ended on wrong weights (`other_hosts_error_in_a_recheck_bars_the_mended_one`).
+**It stayed open at first.** Barring the host that had failed was tried, and undone. If another host erred, it barred the sound one and voided its 600 sound steps, and with no spot checks the run ended on wrong weights (`other_hosts_error_in_a_recheck_bars_the_mended_one`).
 The new search goes on if the error was a passing one, or if a spot check names the host. If neither, the job still ends. To leave the failed host out of the redo was not built: it would come back, unbarred, and train wrongly.
 The recheck stays, since without it runs finished on wrong weights.
 

@@ -10,5 +10,6 @@
 
 **Test:** `test_of_its_kwargs_only_those_that_count_are_refused` in `tests/inference/test_unread_masks.py`.
 
-**Cost:** **Open:** a causal model with the user's code, whose attention doesn't reach the kernel, refuses padding that it trained without
-(`subclass_with_eager_attention_refuses_padding`, with an expected failure in that file). Its graph doesn't show that it is causal, and trusting its name gave wrong answers.
+**Cost:** It left a bug: a causal model with the user's code, whose attention doesn't reach the kernel, refuses padding that it trained without
+(`subclass_with_eager_attention_refuses_padding`). Its graph doesn't show that it is causal, and trusting its name gave wrong answers.
+That was fixed later, and `test_a_subclass_whose_attention_is_written_out_takes_padding_at_the_end` passes.

@@ -1,5 +1,7 @@
 # Small or scattered held-out rows passed
 
+**Fixed in 0.7.0** for texts that have an end token, by [measuring what matches cover](../leaks-by-coverage.md). Short texts without one are [a limit](../../docs/reference/known-issues.md#what-samebits-cant-detect). The rest of this page is from before that.
+
 **Found by:** the project's own list of known issues.
 
 **How it showed:** Every fifth row of a training file was accepted as held-out data, and so was one row of a large file.
@@ -12,7 +14,7 @@
 A reviewer's shared contexts with new questions were refused, so rows without a target don't count.
 A passage takes 32 or 64 targets that don't repeat, or it would be a common prompt with one digit, which is found by chance.
 
-**Still open:** Shuffled texts of under two passages, in a stream or packed, and rows of under 16 tokens. I tried passages of 16 tokens, which found texts of 40, but feared refusing sound splits of templated data, with no way around.
+**What stayed open:** Shuffled texts of under two passages, in a stream or packed, and rows of under 16 tokens. I tried passages of 16 tokens, which found texts of 40, but feared refusing sound splits of templated data, with no way around.
 A text can also be missed if the training data has it only in short rows that overlap, or if over four held-out rows overlap in it.
 
 **Test:** `tests/data/test_held_out_slices.py`.
