@@ -25,6 +25,26 @@ KERNELS = {
 }
 
 
+def spoil(kernels, errs_now, stealthy=False):
+    """Flip the last bit of one value that a call of `kernels` writes, whenever it `errs_now()`."""
+    rng, bind = random.Random(0), _native.bind
+
+    def faulty_bind(name, arrays, integers, reals):
+        call, out = bind(name, arrays, integers, reals), arrays[0]
+        if name not in kernels or not out.size:
+            return call
+        words = out.view(f"u{out.itemsize}")
+
+        def faulty():
+            call()
+            if errs_now():
+                words[tuple(0 if stealthy else rng.randrange(size) for size in words.shape)] ^= 1
+
+        return faulty
+
+    _native.bind = faulty_bind
+
+
 def plant(phase, errs, kernels=None, stealthy=False):
     """In `phase`, flip the last bit of one random value that each call of `kernels` writes.
 
@@ -34,23 +54,13 @@ def plant(phase, errs, kernels=None, stealthy=False):
     """
     if stealthy:
         selftest.wrong_answers = list
-    # Each thread's step and phase. One that has never said only reduces the owner side's step.
-    places, rng, bind = {}, random.Random(0), _native.bind
+    places = {}  # each thread's step and phase
 
-    def faulty_bind(name, arrays, integers, reals):
-        call, out = bind(name, arrays, integers, reals), arrays[0]
-        if name not in (kernels or KERNELS[phase]) or not out.size:
-            return call
-        words = out.view(f"u{out.itemsize}")
-
-        def faulty():
-            call()
-            owner = next(iter(places.values()), {}) | {"phase": "reduction"}
-            now = places.get(threading.get_ident(), owner)
-            if now.get("step") and now.get("phase") == phase and errs(now["step"]):
-                words[tuple(0 if stealthy else rng.randrange(size) for size in words.shape)] ^= 1
-
-        return faulty
+    def errs_now():
+        """A thread that has never said only reduces the owner side's step."""
+        owner = next(iter(places.values()), {}) | {"phase": "reduction"}
+        now = places.get(threading.get_ident(), owner)
+        return now.get("step") and now.get("phase") == phase and errs(now["step"])
 
     def before(method, note):
         original = getattr(SpotChecks, method)
@@ -61,7 +71,7 @@ def plant(phase, errs, kernels=None, stealthy=False):
 
         setattr(SpotChecks, method, noted)
 
-    _native.bind = faulty_bind
+    spoil(kernels or KERNELS[phase], errs_now, stealthy)
     before("begin", lambda _: {})  # by the owner side, which thus comes first
     before("work_on", lambda step: {"step": step})
     before("enter", lambda phase: {"phase": phase})

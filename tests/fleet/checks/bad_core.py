@@ -1,0 +1,98 @@
+"""The command line on the fleet's step, on a host that errs in what a file names, while it does.
+
+    python -m tests.fleet.checks.bad_core FILE ARGUMENTS...
+
+In FILE.errors it writes down each step that was open when it erred.
+"""
+
+import os
+import sys
+import threading
+from functools import cache
+from pathlib import Path
+
+if __name__ == "__main__":
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that all processes are forks, with the fault
+
+import numpy as np
+
+from samebits.arithmetic import _native
+from samebits.cli import main
+from samebits.fleet.checks.givers import OwnerGiver, RankGiver
+from samebits.fleet.checks.host import HostChecks
+from samebits.fleet.checks.judging import Judging
+from samebits.fleet.host.acquire import Rebuilder
+from samebits.optim import optimizer
+from tests.fleet import switch
+from tests.promises.bad import illness
+from tests.training.spot_checks.bad_core import KERNELS, spoil
+
+# "redo" is a judge's work, "rebuild" an heir's, and "decision" the leader's.
+UPDATES = "adamw", "matmul"
+WRONG_KERNELS = KERNELS | {"update": UPDATES, "rebuild": UPDATES, "redo": ("matmul",)}
+
+
+def plant(file):
+    """In the ranks for the passes, and else in the host process or the agent."""
+    thread, process = threading.local(), {"step": 0}
+
+    @cache
+    def illness_in(step):
+        return (illness(file) or "").split()
+
+    @cache
+    def note(step):
+        with Path(file).with_suffix(".errors").open("a") as errors:
+            errors.write(f"{step}\n")
+
+    def errs(phase, step):
+        if wrong := phase in illness_in(step):
+            note(step)
+        return wrong
+
+    def errs_here(phase):
+        return getattr(thread, "phase", None) == phase and errs(phase, process["step"])
+
+    def before(cls, method, action):
+        original = getattr(cls, method)
+
+        def noted(self, *arguments):
+            action(*arguments)
+            return original(self, *arguments)
+
+        setattr(cls, method, noted)
+
+    def add_integers(sums, code, real=_native.add_integers):
+        count = real(sums, code)
+        sums[:1] ^= errs_here("reduction")
+        return count
+
+    def decide(spec, step, *rest, real=optimizer.decide):
+        decision = real(spec, step, *rest)
+        if not process["step"] and errs("decision", step):
+            return decision._replace(scale=float(np.nextafter(np.float32(decision.scale), 1)))
+        return decision
+
+    def go_forward(*arguments, real=Rebuilder._go_forward):
+        thread.phase = "rebuild"
+        try:
+            return real(*arguments)
+        finally:
+            thread.phase = "update"
+
+    for phase in "forward", "backward", "update", "redo", "rebuild":
+        spoil(WRONG_KERNELS[phase], lambda phase=phase: errs_here(phase))
+    _native.add_integers, optimizer.decide = add_integers, decide
+    Rebuilder._go_forward = go_forward
+    before(RankGiver, "begin", lambda step, _: process.update(step=step))
+    before(RankGiver, "enter", lambda phase: setattr(thread, "phase", phase))
+    before(RankGiver, "end", lambda _: setattr(thread, "phase", None))
+    before(OwnerGiver, "enter", lambda phase: setattr(thread, "phase", phase))
+    before(HostChecks, "_begin_round", lambda turn: process.update(step=turn))
+    before(Judging, "_redo", lambda *_: setattr(thread, "phase", "redo"))
+
+
+if __name__ == "__main__":
+    switch.turn_on()
+    plant(sys.argv[1])
+    main(sys.argv[2:])

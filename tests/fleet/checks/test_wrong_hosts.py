@@ -1,0 +1,204 @@
+"""Hosts that compute wrongly, on real processes: each is named, or its steps stay uncleared."""
+
+import sys
+
+import pytest
+
+import samebits
+from samebits.store.log.entries import Generation, Members
+from tests.cluster.real import CONFIG, Run, kill, reference_digest, session
+
+pytestmark = pytest.mark.slow
+
+DELAYED = ("train.gradients=integer", "train.delay=1", "optimizer.kind=muon", "train.batch=6")
+OFTEN, RARELY = 1, 1e-9
+
+
+class Fleet(Run):
+    """Each host is on a machine of its own, and errs in whatever it has been told to."""
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.overrides, self.hosts = DELAYED, {}
+
+    def add(self, machine, errs="", spot_checks=OFTEN, min_hosts=3, ranks=1, sets=()):
+        self.infect(machine, errs)
+        line = ["env", f"NODE_NAME={machine}", sys.executable, "-m", "tests.fleet.checks.bad_core"]
+        line += [self.trap(machine), "join", CONFIG, "--run", self.url, "--address=127.0.0.1"]
+        line += [f"--ranks={ranks}", f"--min-hosts={min_hosts}"]
+        sets = *DELAYED, f"cluster.spot_checks={spot_checks}", *sets
+        self.hosts[machine] = self.adopt([*map(str, line), *(f"--set={each}" for each in sets)])
+
+    def begin(self, machines="abc", **options):
+        for machine in machines:
+            self.add(machine, **options)
+        self.wait(lambda: self.state.checks.since.keys() >= {*machines}, "all hosts")
+        self.takes_steps()
+
+    def infect(self, machine, errs):
+        self.arm(machine, errs)
+
+    def kill(self, machine):
+        kill(*session(self.hosts.pop(machine).pid))
+
+    def errors_of(self, machine):
+        file = self.trap(f"{machine}.errors")
+        return sorted(map(int, file.read_text().split())) if file.exists() else []
+
+    @property
+    def leader(self):
+        current = self.state.current
+        return next(host.hostname for host in current.hosts if host.name == current.leader)
+
+    def takes_steps(self, count=3):
+        self.reaches(self.state.step + count)
+
+    def reaches(self, step):
+        self.wait(lambda: self.state.step >= step, f"step {step}")
+
+    def clears(self, step):
+        self.wait(lambda: self.state.checks.cleared >= step, f"step {step} to be cleared")
+
+    def bars(self, machine):
+        """The fault, once the others have trained past it."""
+        (fault,) = self.wait(lambda: self.state.checks.faults, "a wrong result")
+        assert [(host.hostname, host.confirmed) for host in fault.hosts] == [(machine, True)]
+        self.reaches(fault.last + 3)
+        assert machine not in self.state.current.hostnames
+        return fault
+
+    def end(self):
+        for host in self.hosts.values():
+            host.terminate()
+        for host in self.hosts.values():
+            assert "Traceback" not in host.ends_with(75)
+        assert self.entries(Generation)[0].fleet
+
+    @property
+    def wrong_steps(self):
+        records = samebits.committed_steps(self.url)
+        return [x.step for x in records if x.digest != reference_digest(x.step, DELAYED)]
+
+    def ends_right(self):
+        self.end()
+        assert not self.wrong_steps
+        assert not samebits.verify(self.url).problems
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    fleet = Fleet(tmp_path)
+    yield fleet
+    for index, launcher in enumerate(fleet.launchers):
+        lines = [line for line in launcher.output.splitlines() if not line.startswith("step ")]
+        print(f"--- host {index}", *lines, sep="\n")
+        kill(*session(launcher.pid))
+        launcher.wait()
+
+
+def test_a_sound_fleet_clears_its_steps_through_a_join_a_loss_and_a_new_leader(fleet):
+    fleet.begin(min_hosts=2, ranks=2)
+    fleet.clears(5)
+    fleet.add("d", min_hosts=2)
+    fleet.wait(lambda: "d" in fleet.state.checks.since, "the joiner")
+    fleet.clears(fleet.state.step)
+    fleet.kill(gone := fleet.leader)
+    fleet.clears(fleet.state.step + 10)
+    fleet.ends_right()
+    checks = fleet.state.checks
+    assert [gap.machine for gap in checks.gaps] == [gone] and not checks.faults
+    assert len({generation.fleet for generation in fleet.entries(Generation)}) == 1
+
+
+def test_more_ranks_than_leaves_hold_no_clearing_back(fleet):
+    fleet.begin(ranks=2, sets=["layout.tp=1", "train.batch=1"])
+    fleet.clears(20)
+
+
+@pytest.mark.parametrize("errs", ["forward", "backward", "update", "redo"])
+def test_a_host_that_is_wrong_from_the_start_is_barred(fleet, errs):
+    fleet.add("bad", errs)
+    for machine in "ab":
+        fleet.add(machine)
+    fleet.wait(lambda: fleet.state.checks.faults, "a wrong result")
+    fleet.add("c")
+    assert fleet.bars("bad").kept == 0
+    fleet.ends_right()
+
+
+@pytest.mark.parametrize("errs", ["backward", "update"])
+def test_a_wrong_joiner_voids_the_steps_since_it_came(fleet, errs):
+    fleet.begin()
+    fleet.clears(5)
+    fleet.add("bad", errs)
+    fault = fleet.bars("bad")
+    assert 5 <= fault.kept < fleet.errors_of("bad")[0]
+    assert any(host.hostname == "bad" for host in fleet.entries(Members)[0].hosts)
+    fleet.ends_right()
+
+
+@pytest.mark.parametrize("errs", ["forward", "update"])
+def test_a_leader_that_begins_to_err_voids_the_steps_since_it_was_cleared(fleet, errs):
+    fleet.begin("abcd")
+    fleet.clears(5)
+    fleet.infect(bad := fleet.leader, errs)
+    assert 5 <= fleet.bars(bad).kept < fleet.errors_of(bad)[0]
+    fleet.ends_right()
+
+
+def test_a_leaders_wrong_decision_is_never_committed(fleet):
+    fleet.begin("abcd")
+    fleet.infect(bad := fleet.leader, "decision")
+    fault = fleet.bars(bad)
+    assert "its leader" in fault.text and fault.last == fleet.errors_of(bad)[0] - 1
+    fleet.ends_right()
+    fleet.check()
+
+
+def test_an_owner_that_adds_frames_wrongly_commits_nothing_wrong(fleet):
+    fleet.begin("abcd")
+    fleet.infect(bad := min(fleet.hosts.keys() - {fleet.leader}), "reduction")
+    fleet.wait(lambda: fleet.errors_of(bad), "a wrong sum")
+    fleet.takes_steps(10)
+    fleet.hosts.pop(bad)
+    fleet.ends_right()
+    fleet.check()
+
+
+def test_an_heir_that_rebuilds_a_shard_wrongly_commits_nothing_wrong(fleet):
+    never = ["checkpoint.every=100000"]
+    fleet.begin("abcd", min_hosts=2, sets=never)
+    *_, bad, lost = sorted(fleet.hosts.keys() - {fleet.leader})
+    fleet.infect(bad, "rebuild")
+    fleet.takes_steps()
+    fleet.kill(lost)
+    fleet.wait(lambda: fleet.errors_of(bad), "a wrong update")
+    fleet.takes_steps(10)
+    fleet.hosts.pop(bad)
+    fleet.ends_right()
+
+
+def leaves_after_a_wrong_step(fleet, errs):
+    """Its own checks are too rare to catch it."""
+    never = ["checkpoint.every=100000"]
+    fleet.begin(sets=never)
+    fleet.add("bad", spot_checks=RARELY, sets=never)
+    fleet.wait(lambda: "bad" in fleet.state.checks.since, "the joiner")
+    fleet.takes_steps(20)
+    fleet.infect("bad", errs)
+    fleet.wait(lambda: fleet.wrong_steps, "a wrong step")
+    fleet.kill("bad")
+
+
+def test_the_steps_of_a_host_that_leaves_after_a_wrong_pass_are_never_cleared(fleet):
+    leaves_after_a_wrong_step(fleet, "backward")
+    fleet.clears(fleet.state.step + 10)
+    fleet.end()
+    assert not any(map(fleet.state.checks.is_checked, fleet.errors_of("bad")))
+
+
+def test_the_heirs_of_an_owner_that_leaves_after_a_wrong_update_have_it_redone(fleet):
+    leaves_after_a_wrong_step(fleet, "update")
+    (fault,) = fleet.wait(lambda: fleet.state.checks.faults, "a void")
+    fleet.reaches(fault.last + 3)
+    fleet.ends_right()
