@@ -10,7 +10,7 @@ from tests.cluster.real import CONFIG, Run, kill, reference_digest, session
 
 pytestmark = pytest.mark.slow
 
-DELAYED = ("train.gradients=integer", "train.delay=1", "optimizer.kind=muon", "train.batch=6")
+DELAYED = "train.gradients=integer", "train.delay=1", "optimizer.kind=muon", "train.batch=6"
 OFTEN, RARELY = 1, 1e-9
 
 
@@ -26,7 +26,7 @@ class Fleet(Run):
         line = ["env", f"NODE_NAME={machine}", sys.executable, "-m", "tests.fleet.checks.bad_core"]
         line += [self.trap(machine), "join", CONFIG, "--run", self.url, "--address=127.0.0.1"]
         line += [f"--ranks={ranks}", f"--min-hosts={min_hosts}"]
-        sets = *DELAYED, f"cluster.spot_checks={spot_checks}", *sets
+        sets = *DELAYED, "checkpoint.sums=true", f"cluster.spot_checks={spot_checks}", *sets
         self.hosts[machine] = self.adopt([*map(str, line), *(f"--set={each}" for each in sets)])
 
     def begin(self, machines="abc", **options):
