@@ -2,7 +2,8 @@
 
     python -m tests.fleet.checks.bad_core FILE ARGUMENTS...
 
-In FILE.errors it writes down each step that was open when it erred.
+In FILE.errors it writes down each step that was open when it erred. While FILE has "unchecked",
+no turn of its pieces comes, as between two sweeps of a real job.
 """
 
 import os
@@ -23,6 +24,7 @@ from samebits.fleet.checks.host import HostChecks
 from samebits.fleet.checks.judging import Judging
 from samebits.fleet.host.acquire import Rebuilder
 from samebits.optim import optimizer
+from samebits.training.spot_checks.schedule import Schedule
 from tests.fleet import switch
 from tests.promises.bad import illness
 from tests.training.spot_checks.bad_core import KERNELS, spoil
@@ -80,10 +82,13 @@ def plant(file):
         finally:
             thread.phase = "update"
 
+    def choose(schedule, step, real=Schedule.choose):
+        return [] if "unchecked" in illness_in(step) else real(schedule, step)
+
     for phase in "forward", "backward", "update", "redo", "rebuild":
         spoil(WRONG_KERNELS[phase], lambda phase=phase: errs_here(phase))
     _native.add_integers, optimizer.decide = add_integers, decide
-    Rebuilder._go_forward = go_forward
+    Rebuilder._go_forward, Schedule.choose = go_forward, choose
     before(RankGiver, "begin", lambda step, _: process.update(step=step))
     before(RankGiver, "enter", lambda phase: setattr(thread, "phase", phase))
     before(RankGiver, "end", lambda _: setattr(thread, "phase", None))

@@ -5,31 +5,33 @@ import sys
 import pytest
 
 import samebits
-from samebits.store.log.entries import Generation, Members
-from tests.cluster.real import CONFIG, Run, kill, reference_digest, session
+from samebits.store.log.entries import Members
+from tests.cluster.real import CONFIG, kill, reference_digest, session
+from tests.fleet.real import DELAYED, FleetRun
 
 pytestmark = pytest.mark.slow
 
-DELAYED = "train.gradients=integer", "train.delay=1", "optimizer.kind=muon", "train.batch=6"
-OFTEN, RARELY = 1, 1e-9
+# The tiny model has two large shards, so a fourth host would own nothing.
+MORE_SHARDS = "model.layers=2", "model.ffn=96"
+NO_FULL_SAVES = ["checkpoint.every=100000"]
 
 
-class Fleet(Run):
+class Fleet(FleetRun):
     """Each host is on a machine of its own, and errs in whatever it has been told to."""
 
     def __init__(self, folder):
         super().__init__(folder)
-        self.overrides, self.hosts = DELAYED, {}
+        self.overrides, self.on = DELAYED + MORE_SHARDS, {}
 
-    def add(self, machine, errs="", spot_checks=OFTEN, min_hosts=3, ranks=1, sets=()):
+    def add(self, machine, errs="", min_hosts=3, ranks=1, sets=()):
         self.infect(machine, errs)
         line = ["env", f"NODE_NAME={machine}", sys.executable, "-m", "tests.fleet.checks.bad_core"]
         line += [self.trap(machine), "join", CONFIG, "--run", self.url, "--address=127.0.0.1"]
         line += [f"--ranks={ranks}", f"--min-hosts={min_hosts}"]
-        sets = *DELAYED, "checkpoint.sums=true", f"cluster.spot_checks={spot_checks}", *sets
-        self.hosts[machine] = self.adopt([*map(str, line), *(f"--set={each}" for each in sets)])
+        sets = *self.overrides, "cluster.spot_checks=1", *sets
+        self.on[machine] = self.adopt([*map(str, line), *(f"--set={each}" for each in sets)])
 
-    def begin(self, machines="abc", **options):
+    def begin_on(self, machines="abc", **options):
         for machine in machines:
             self.add(machine, **options)
         self.wait(lambda: self.state.checks.since.keys() >= {*machines}, "all hosts")
@@ -39,7 +41,7 @@ class Fleet(Run):
         self.arm(machine, errs)
 
     def kill(self, machine):
-        kill(*session(self.hosts.pop(machine).pid))
+        kill(*session(self.on.pop(machine).pid))
 
     def errors_of(self, machine):
         file = self.trap(f"{machine}.errors")
@@ -49,9 +51,6 @@ class Fleet(Run):
     def leader(self):
         current = self.state.current
         return next(host.hostname for host in current.hosts if host.name == current.leader)
-
-    def takes_steps(self, count=3):
-        self.reaches(self.state.step + count)
 
     def reaches(self, step):
         self.wait(lambda: self.state.step >= step, f"step {step}")
@@ -68,16 +67,16 @@ class Fleet(Run):
         return fault
 
     def end(self):
-        for host in self.hosts.values():
+        for host in self.on.values():
             host.terminate()
-        for host in self.hosts.values():
+        for host in self.on.values():
             assert "Traceback" not in host.ends_with(75)
-        assert self.entries(Generation)[0].fleet
+        assert self.fleets[0]
 
     @property
     def wrong_steps(self):
         records = samebits.committed_steps(self.url)
-        return [x.step for x in records if x.digest != reference_digest(x.step, DELAYED)]
+        return [x.step for x in records if x.digest != reference_digest(x.step, self.overrides)]
 
     def ends_right(self):
         self.end()
@@ -97,7 +96,7 @@ def fleet(tmp_path):
 
 
 def test_a_sound_fleet_clears_its_steps_through_a_join_a_loss_and_a_new_leader(fleet):
-    fleet.begin(min_hosts=2, ranks=2)
+    fleet.begin_on(min_hosts=2, ranks=2)
     fleet.clears(5)
     fleet.add("d", min_hosts=2)
     fleet.wait(lambda: "d" in fleet.state.checks.since, "the joiner")
@@ -107,11 +106,11 @@ def test_a_sound_fleet_clears_its_steps_through_a_join_a_loss_and_a_new_leader(f
     fleet.ends_right()
     checks = fleet.state.checks
     assert [gap.machine for gap in checks.gaps] == [gone] and not checks.faults
-    assert len({generation.fleet for generation in fleet.entries(Generation)}) == 1
+    assert len(set(fleet.fleets)) == 1
 
 
 def test_more_ranks_than_leaves_hold_no_clearing_back(fleet):
-    fleet.begin(ranks=2, sets=["layout.tp=1", "train.batch=1"])
+    fleet.begin_on(ranks=2, sets=["layout.tp=1", "train.batch=1"])
     fleet.clears(20)
 
 
@@ -128,7 +127,7 @@ def test_a_host_that_is_wrong_from_the_start_is_barred(fleet, errs):
 
 @pytest.mark.parametrize("errs", ["backward", "update"])
 def test_a_wrong_joiner_voids_the_steps_since_it_came(fleet, errs):
-    fleet.begin()
+    fleet.begin_on()
     fleet.clears(5)
     fleet.add("bad", errs)
     fault = fleet.bars("bad")
@@ -139,7 +138,7 @@ def test_a_wrong_joiner_voids_the_steps_since_it_came(fleet, errs):
 
 @pytest.mark.parametrize("errs", ["forward", "update"])
 def test_a_leader_that_begins_to_err_voids_the_steps_since_it_was_cleared(fleet, errs):
-    fleet.begin("abcd")
+    fleet.begin_on("abcd")
     fleet.clears(5)
     fleet.infect(bad := fleet.leader, errs)
     assert 5 <= fleet.bars(bad).kept < fleet.errors_of(bad)[0]
@@ -147,7 +146,7 @@ def test_a_leader_that_begins_to_err_voids_the_steps_since_it_was_cleared(fleet,
 
 
 def test_a_leaders_wrong_decision_is_never_committed(fleet):
-    fleet.begin("abcd")
+    fleet.begin_on("abcd")
     fleet.infect(bad := fleet.leader, "decision")
     fault = fleet.bars(bad)
     assert "its leader" in fault.text and fault.last == fleet.errors_of(bad)[0] - 1
@@ -156,37 +155,39 @@ def test_a_leaders_wrong_decision_is_never_committed(fleet):
 
 
 def test_an_owner_that_adds_frames_wrongly_commits_nothing_wrong(fleet):
-    fleet.begin("abcd")
-    fleet.infect(bad := min(fleet.hosts.keys() - {fleet.leader}), "reduction")
+    fleet.begin_on("abcd")
+    fleet.infect(bad := min(fleet.on.keys() - {fleet.leader}), "reduction")
     fleet.wait(lambda: fleet.errors_of(bad), "a wrong sum")
     fleet.takes_steps(10)
-    fleet.hosts.pop(bad)
+    fleet.on.pop(bad)
     fleet.ends_right()
     fleet.check()
 
 
 def test_an_heir_that_rebuilds_a_shard_wrongly_commits_nothing_wrong(fleet):
-    never = ["checkpoint.every=100000"]
-    fleet.begin("abcd", min_hosts=2, sets=never)
-    *_, bad, lost = sorted(fleet.hosts.keys() - {fleet.leader})
-    fleet.infect(bad, "rebuild")
-    fleet.takes_steps()
-    fleet.kill(lost)
-    fleet.wait(lambda: fleet.errors_of(bad), "a wrong update")
-    fleet.takes_steps(10)
-    fleet.hosts.pop(bad)
+    """It owns nothing, and so is the first heir."""
+    fleet.overrides = DELAYED
+    fleet.begin_on(sets=NO_FULL_SAVES)
+    fleet.add("bad", "rebuild", sets=NO_FULL_SAVES)
+    fleet.wait(lambda: "bad" in fleet.state.checks.since, "the joiner")
+    fleet.clears(fleet.state.step)
+    fleet.kill(min({*"abc"} - {fleet.leader}))
+    fleet.wait(lambda: fleet.errors_of("bad"), "a wrong update")
+    fleet.takes_steps(30)
     fleet.ends_right()
+    fleet.check()
 
 
 def leaves_after_a_wrong_step(fleet, errs):
-    """Its own checks are too rare to catch it."""
-    never = ["checkpoint.every=100000"]
-    fleet.begin(sets=never)
-    fleet.add("bad", spot_checks=RARELY, sets=never)
+    fleet.begin_on(sets=NO_FULL_SAVES)
+    fleet.add("bad", sets=NO_FULL_SAVES)
     fleet.wait(lambda: "bad" in fleet.state.checks.since, "the joiner")
+    fleet.clears(fleet.state.step)
+    fleet.infect("bad", "unchecked")
     fleet.takes_steps(20)
-    fleet.infect("bad", errs)
-    fleet.wait(lambda: fleet.wrong_steps, "a wrong step")
+    fleet.infect("bad", f"unchecked {errs}")
+    fleet.wait(lambda: fleet.errors_of("bad"), "a wrong call")
+    fleet.takes_steps(4)
     fleet.kill("bad")
 
 
@@ -194,7 +195,9 @@ def test_the_steps_of_a_host_that_leaves_after_a_wrong_pass_are_never_cleared(fl
     leaves_after_a_wrong_step(fleet, "backward")
     fleet.clears(fleet.state.step + 10)
     fleet.end()
-    assert not any(map(fleet.state.checks.is_checked, fleet.errors_of("bad")))
+    checks, first_wrong = fleet.state.checks, fleet.wrong_steps[0]
+    assert not any(map(checks.is_checked, [first_wrong, *fleet.errors_of("bad")]))
+    assert checks.marks()["bad"] < first_wrong
 
 
 def test_the_heirs_of_an_owner_that_leaves_after_a_wrong_update_have_it_redone(fleet):

@@ -6,6 +6,7 @@ Both hosts of a difference ask a third for themselves, so that either may be los
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from dataclasses import dataclass
 from functools import partial
 from typing import Literal, NamedTuple, TypeVar
 
@@ -67,6 +68,13 @@ class Case(NamedTuple):
         return sum(len(as_bytes(each)) for each in self.payload)
 
 
+@dataclass
+class _Submitted:
+    case: Case
+    on_passed: Callable[[Judged], None]
+    is_answered: bool = False
+
+
 def checksum(payload: Sequence[Buffer]) -> bytes:
     hasher = xxh3_128()
     for each in payload:
@@ -113,27 +121,7 @@ class Judging:
 
     def submit(self, case: Case, on_passed: Callable[[Judged], None]) -> None:
         """Goes from judge to judge until one answers, so that no loss hides a wrong result."""
-        is_answered = False
-
-        def on_answer(judge: Member, judged: Judged | None) -> None:
-            nonlocal is_answered
-            if judged and judged.differs:
-                self._settle(case, judge, judged.result)
-            elif judged and not is_answered:
-                on_passed(judged)
-            is_answered |= judged is not None
-
-        def ask(attempt: int) -> None:
-            if is_answered or self.differs:
-                return
-            judge, again = self._judge_for(case.request.turn, attempt), partial(ask, attempt + 1)
-            if case.request.kind == DECISION:
-                self._loop.later(ASK_ANOTHER_SECONDS, again)
-                self._ask(judge, case, partial(on_answer, judge))
-            else:
-                self._ask(judge, case, lambda x: on_answer(judge, x) if x else again())
-
-        ask(0)
+        self._ask_a_judge(_Submitted(case, on_passed), attempt=0)
 
     def on_request(self, request: Judge, payload: memoryview, answer: Answer) -> None:
         case = Case(request, [payload])
@@ -167,6 +155,26 @@ class Judging:
                 then(future.result())
 
         future.add_done_callback(lambda done: self._loop.soon(partial(finish, done)))
+
+    def _ask_a_judge(self, submitted: _Submitted, attempt: int) -> None:
+        if submitted.is_answered or self.differs:
+            return
+        case, again = submitted.case, partial(self._ask_a_judge, submitted, attempt + 1)
+        judge = self._judge_for(case.request.turn, attempt)
+        is_awaited = case.request.kind == DECISION
+
+        def on_answer(judged: Judged | None) -> None:
+            if judged and judged.differs:
+                self._settle(case, judge, judged.result)
+            elif judged and not submitted.is_answered:
+                submitted.is_answered = True
+                submitted.on_passed(judged)
+            elif not is_awaited:
+                again()
+
+        if is_awaited:
+            self._loop.later(ASK_ANOTHER_SECONDS, again)
+        self._ask(judge, case, on_answer)
 
     def _judge_for(self, turn: int, attempt: int) -> Member:
         """All hosts pass over the same number of judges at a turn, which spreads the work."""
