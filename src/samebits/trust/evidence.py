@@ -27,7 +27,15 @@ from samebits.store.log.rules import fold
 from samebits.trust.authors import authors_of, steps_of
 from samebits.trust.doubts import STEPS_TO_LIFT_DOUBT, Doubt
 from samebits.trust.faults import Gap, joined, machine_of, share_cores
-from samebits.trust.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry, Suspicion
+from samebits.trust.rechecks import (
+    ANY_MACHINE,
+    LOGGED,
+    Agreement,
+    Dispute,
+    EarlierTry,
+    Suspicion,
+    rebuilt,
+)
 from samebits.trust.self_tests import FailedTest
 from samebits.trust.spans import between, last_step_of, steps_in, without
 from samebits.trust.suspicions import (
@@ -195,6 +203,8 @@ def _decided(state: RunState, step: int, right: str | None, barred: Iterable[str
 
     The machines behind every other result stay in doubt, and their steps stay unproven.
     """
+    # If the log is wrong, nothing speaks against an heir that contradicted it.
+    sound = {right, rebuilt(step)} if right else {right}
     doubts = [doubt for doubt in state.rechecks.doubts if doubt.firm or doubt.step != step]
     has_a_barred_author = any(_is_among(name, barred) for name in authors_of(state, step))
     is_explained = has_a_barred_author or bool(accused_authors(state, step))
@@ -202,7 +212,7 @@ def _decided(state: RunState, step: int, right: str | None, barred: Iterable[str
         doubts += [
             replace(doubt, firm=True, alone=doubt.alone and right is not None)
             for doubt in state.rechecks.doubts
-            if not doubt.firm and doubt.step == step and doubt.difference != right
+            if not doubt.firm and doubt.step == step and doubt.difference not in sound
         ]
     if right != LOGGED and not is_explained:
         authors = authors_of(state, step) - {ANY_MACHINE}
@@ -217,7 +227,7 @@ def _decided(state: RunState, step: int, right: str | None, barred: Iterable[str
     left = [
         replace(each, disputed=0, difference=LOGGED) if each.disputed == step else each
         for each in _stored(state)
-        if (each.disputed, each.difference) != (step, right)
+        if each.disputed != step or each.difference not in sound
     ]
     return _with_doubts(_with(state, left), doubts)
 

@@ -13,6 +13,11 @@ LOGGED = ""  # as a difference: the result that the log has
 TRIES_KEPT = 16
 
 
+def rebuilt(step: int) -> str:
+    """As a difference: an heir's, which is of one shard, so that no redo can repeat it."""
+    return f"An heir rebuilt a shard of step {step} with other bits than the log has."
+
+
 class Agreement(Struct, frozen=True, omit_defaults=True):
     """A recheck found nothing against the steps from `first` to `last`.
 

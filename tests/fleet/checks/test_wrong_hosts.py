@@ -13,7 +13,7 @@ pytestmark = pytest.mark.slow
 
 # The tiny model has two large shards, so a fourth host would own nothing.
 MORE_SHARDS = "model.layers=2", "model.ffn=96"
-NO_FULL_SAVES = ["checkpoint.every=100000"]
+NO_FULL_SAVES = ["checkpoint.every=1000000", "checkpoint.seconds=1000000"]
 
 
 class Fleet(FleetRun):
@@ -187,7 +187,7 @@ def leaves_after_a_wrong_step(fleet, errs):
     fleet.takes_steps(20)
     fleet.infect("bad", f"unchecked {errs}")
     fleet.wait(lambda: fleet.errors_of("bad"), "a wrong call")
-    fleet.takes_steps(4)
+    fleet.wait(lambda: fleet.wrong_steps, "a wrong step")  # Rounding absorbs most flipped bits.
     fleet.kill("bad")
 
 
@@ -200,8 +200,18 @@ def test_the_steps_of_a_host_that_leaves_after_a_wrong_pass_are_never_cleared(fl
     assert checks.marks()["bad"] < first_wrong
 
 
-def test_the_heirs_of_an_owner_that_leaves_after_a_wrong_update_have_it_redone(fleet):
+def test_an_owner_that_leaves_after_a_wrong_update_has_it_redone_and_no_heir_is_barred(fleet):
     leaves_after_a_wrong_step(fleet, "update")
-    (fault,) = fleet.wait(lambda: fleet.state.checks.faults, "a void")
-    fleet.reaches(fault.last + 3)
-    fleet.ends_right()
+    went = fleet.state.step
+
+    def is_past_it():
+        state = fleet.state
+        is_proven = not (state.rechecks.dispute or state.rechecks.suspicions)
+        return state.step > went + 3 and is_proven
+
+    fleet.wait(is_past_it, "later steps")
+    fleet.end()
+    checks = fleet.state.checks
+    assert not any(host.confirmed for host in checks.suspects)
+    if wrong := fleet.wrong_steps:  # An heir that begins from a full save sees nothing wrong.
+        assert not checks.faults and not checks.is_checked(wrong[0])

@@ -45,7 +45,15 @@ from samebits.text import first_few, step_range
 from samebits.trust.authors import authors_of, last_of_other_releases
 from samebits.trust.evidence import accused_authors, all_stored, state_after
 from samebits.trust.faults import Gap, machine_of
-from samebits.trust.rechecks import ANY_MACHINE, LOGGED, Agreement, Dispute, EarlierTry, Suspicion
+from samebits.trust.rechecks import (
+    ANY_MACHINE,
+    LOGGED,
+    Agreement,
+    Dispute,
+    EarlierTry,
+    Suspicion,
+    rebuilt,
+)
 from samebits.trust.spans import between, steps_in, without
 from samebits.trust.suspicions import not_rechecked, with_suspicions
 from samebits.trust.unproven import (
@@ -348,8 +356,7 @@ def missed_hash(state: RunState, pongs: Iterable[m.Pong]) -> Redone | None:
         if not (trouble and trouble.missed_hash and trouble.generation >= (fleet or 0)):
             continue
         if state.first_step < trouble.step <= state.step:
-            text = f"On host {host.name}, an update up to step {trouble.step} gave other bits."
-            redo = Dispute(trouble.step, text, ((host.name, host.hostname),))
+            redo = Dispute(trouble.step, rebuilt(trouble.step), ((host.name, host.hostname),))
             return Redone(disputed=with_parties(redo, state))
     return None
 
