@@ -22,6 +22,7 @@ from samebits.cli import main
 from samebits.fleet import choice
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.weights import WorkingCopies
+from samebits.job import definition
 from samebits.system.local_disk import SpillFile
 from samebits.transport.addresses import address_of
 from samebits.transport.peers import Peers
@@ -73,7 +74,12 @@ def install(traps):
         real(peers)
 
     hooked.install(traps)
-    switch.turn_on()
+    if not (traps / "lockstep").exists():
+        switch.turn_on()
+    if (traps / "capped sums").exists():  # as release 0.6.0 began its runs
+        definition.Spec = lambda *given, real=definition.Spec, **named: real(
+            *given, **named | {"uncapped_sums": False}
+        )
     choice.choose_shape, WorkingCopies.begin_reading = choose_shape, begin_reading
     Outbox.add, SpillFile.append, Peers._tick = add, append, tick
 

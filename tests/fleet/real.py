@@ -30,6 +30,11 @@ class FleetRun(Run):
     def hosts(self, count, *arguments, ranks=1, **settings):
         return [self.join(ranks, *arguments, **settings) for _ in range(count)]
 
+    def train_until(self, step, hosts=2, ranks=1):
+        for host in self.hosts(hosts, f"--min-hosts={hosts}", f"--until={step}", ranks=ranks):
+            assert "Traceback" not in host.ends_with(0)
+        assert self.state.saved == step
+
     def begin(self, count, ranks=1, **settings):
         """So many hosts, once all have had a part in a step. The leader is the first."""
         hosts = self.hosts(count, ranks=ranks, **settings)

@@ -24,17 +24,11 @@ SHAPES = {
 }
 
 
-def train(run, until, ranks=1, hosts=2):
-    for host in run.hosts(hosts, f"--min-hosts={hosts}", f"--until={until}", ranks=ranks):
-        assert "Traceback" not in host.ends_with(0)
-    assert run.state.saved == until
-    run.check()
-
-
 @pytest.mark.parametrize("job", JOBS)
 def test_each_kind_of_job(run, job):
     run.overrides += JOBS[job]
-    train(run, 12)
+    run.train_until(12)
+    run.check()
     assert run.fleets == [1]
 
 
@@ -42,5 +36,13 @@ def test_each_kind_of_job(run, job):
 def test_each_shape_of_host(run, shape):
     ranks, fields = SHAPES[shape]
     run.shape(**fields)
-    train(run, 12, ranks)
+    run.train_until(12, ranks=ranks)
+    run.check()
     assert run.fleets == [1]
+
+
+def test_steps_that_are_not_finite_are_skipped(run):
+    run.overrides += ("optimizer.lr=1e30", "train.non_finite=skip")
+    run.train_until(6)
+    run.check()
+    assert run.fleets == [1] and run.records[-1].skipped

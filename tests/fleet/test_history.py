@@ -1,0 +1,82 @@
+"""What a fleet writes is an ordinary run: the other step and every tool can take it up."""
+
+import signal
+from pathlib import Path
+
+import pytest
+
+import samebits
+from samebits.store import open_store
+from samebits.store.log.run_log import RunLog
+from tests.fleet.real import signal_all
+
+pytestmark = pytest.mark.slow
+
+
+def is_sound(run):
+    assert samebits.verify(run.url).problems == ()
+    samebits.replay(run.url, first=1, ranks=2)
+
+
+def test_verify_and_replay_accept_a_run_that_met_faults(run):
+    leader, lost, *others = run.begin(4)
+    signal_all(signal.SIGKILL, lost)
+    run.works_on([leader, *others])
+    signal_all(signal.SIGKILL, leader)
+    run.works_on(others)
+    run.stop()
+    is_sound(run)
+
+
+def test_each_step_goes_on_from_an_increment_of_the_other(run):
+    run.overrides += ("checkpoint.every=1000",)
+    for is_lockstep in False, True, False:
+        run.trap("lockstep").touch()
+        if not is_lockstep:
+            run.trap("lockstep").unlink()
+        saved, hosts = run.state.saved, run.hosts(2, "--min-hosts=2")
+        run.wait(lambda saved=saved: run.state.saved > saved + 2, "new increments")
+        signal_all(signal.SIGKILL, *hosts)
+        for host in hosts:
+            host.ends_with(-signal.SIGKILL)
+        assert run.state.latest.is_increment and bool(run.fleets[-1]) != is_lockstep
+    run.check()
+    is_sound(run)
+
+
+def test_a_run_whose_sums_are_capped_is_served_once_it_has_a_checkpoint(run):
+    run.trap("capped sums").touch()
+    run.train_until(3)
+    run.trap("capped sums").unlink()
+    run.train_until(12)
+    log = RunLog(open_store(run.url))
+    assert run.fleets == [0, 2] and not log.spec_after(()).uncapped_sums
+    assert samebits.verify(run.url).problems == ()
+    samebits.replay(run.url, first=1, plain=True)
+
+
+def test_an_amendment_reaches_a_running_fleet(run):
+    run.begin(2)
+    samebits.amend(run.url, overrides=["optimizer.lr=0.02"])
+    run.wait(lambda: len(run.fleets) > 1, "the amended generation")
+    run.takes_steps()
+    signal_all(signal.SIGKILL, *run.launchers)
+    assert run.fleets == [1, 2]
+    is_sound(run)
+
+
+def test_a_damaged_increment_costs_only_its_steps(run):
+    run.overrides += ("checkpoint.every=1000",)
+    run.begin(2)
+    run.takes_steps()
+    run.stop()
+    damaged = run.state.latest
+    shard = max(Path(run.url, damaged.folder).glob("*.shard"), key=lambda x: x.stat().st_size)
+    data = bytearray(shard.read_bytes())
+    data[100] ^= 1
+    shard.write_bytes(data)
+    run.hosts(2, "--min-hosts=2")
+    run.takes_steps()
+    run.stop()
+    assert all(run.fleets) and damaged not in run.state.checkpoints
+    is_sound(run)
