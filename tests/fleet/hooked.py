@@ -18,11 +18,12 @@ from tests.cluster import hooked  # first, since it sets the environment
 import numpy as np
 from msgspec.structs import replace
 
+from samebits.api import training
 from samebits.cli import main
 from samebits.fleet import choice
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.weights import WorkingCopies
-from samebits.job import definition
+from samebits.job import Job
 from samebits.system.local_disk import SpillFile
 from samebits.transport.addresses import address_of
 from samebits.transport.peers import Peers
@@ -73,13 +74,17 @@ def install(traps):
             peers.set_members(peers._members | {name: (address_of(peers.hole), key)})
         real(peers)
 
+    def hold_out(job, sets, real=Job.hold_out):
+        job._spec = replace(job._spec, uncapped_sums=False)
+        real(job, sets)
+
     hooked.install(traps)
     if not (traps / "lockstep").exists():
         switch.turn_on()
     if (traps / "capped sums").exists():  # as release 0.6.0 began its runs
-        definition.Spec = lambda *given, real=definition.Spec, **named: real(
-            *given, **named | {"uncapped_sums": False}
-        )
+        Job.hold_out = hold_out
+    # A notice starts a thread, so the hosts would be new interpreters, without these hooks.
+    training.kept_flaws = lambda *_: None
     choice.choose_shape, WorkingCopies.begin_reading = choose_shape, begin_reading
     Outbox.add, SpillFile.append, Peers._tick = add, append, tick
 

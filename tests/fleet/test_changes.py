@@ -99,3 +99,15 @@ def test_one_cut_link(run):
     run.takes_steps()
     assert processes_of(leader) == before and run.fleets == [1]
     run.stop()
+
+
+def test_a_pass_that_hangs_holds_up_nobody_and_ends_its_host(run):
+    *survivors, hung = run.begin(3, cluster__watchdog=8)
+    before = processes_of(*survivors)
+    run.arm(f"batch.{hung.pid}", "hang")
+    run.takes_steps(10)
+    run.wait(lambda: any("still hangs" in cause for cause in run.changes), "its trouble")
+    run.trap(f"batch.{hung.pid}").unlink()
+    run.takes_steps()
+    assert processes_of(*survivors) == before
+    run.stop()

@@ -41,4 +41,4 @@ def test_every_step_has_the_references_digest(run, seed):
     assert not any("Traceback" in each.output for each in run.launchers)
     signal_all(signal.SIGKILL, *run.launchers)
     run.check()
-    assert samebits.verify(run.url).problems == ()
+    assert run.fleets[0] and samebits.verify(run.url).problems == ()

@@ -87,7 +87,7 @@ class _HostMain:
             Identity(context.me.name, plan.fleet, context.secret, context.pair, listener),
             self._memory,
             plan.evaluation,
-            context.cluster.timeout,
+            context.cluster,
             (context.spot_checks, plan.turns),
             tell,
             context.activity.note_move,

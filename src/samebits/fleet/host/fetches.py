@@ -45,6 +45,13 @@ class Fetches:
             self._differences.append(_Fetch(request, DIFFERENCE * whole_bytes, then))
         self._send_more()
 
+    def give_up_waiting(self) -> None:
+        """Ends the fetches that are yet to be sent, whose steps may have closed."""
+        waiting = [*self._differences, *self._wholes]
+        self._differences, self._wholes = deque(), deque()
+        for fetch in waiting:
+            fetch.then(None, lambda: None)
+
     def _send_more(self) -> None:
         while self._bytes < WINDOW_BYTES and (waiting := self._differences or self._wholes):
             self._send(waiting.popleft())

@@ -1,7 +1,7 @@
 """The frames of this host's leaves, which it brings to every owner that their shards get.
 
-A frame is sent from memory. Once it is delivered, it is only kept in case its owner is lost. So
-when memory is short it goes to the disk, and if that is slow or full, it is given up.
+What memory has no room for goes to the disk. A frame that is delivered is only kept in case its
+owner is lost, so it is given up if the disk is slow or full. Passes wait only for the others.
 """
 
 from collections import defaultdict
@@ -18,8 +18,8 @@ from samebits.system.loop import Callback, Loop
 from samebits.system.spool import Bytes, Lost, Spool, Spooled
 
 RETRY_SECONDS = 0.1
-# Shares of its memory, past which frames go to the disk, and delivered ones are given up.
-SPILLING, DROPPING = 0.5, 0.75
+# With so much of its memory left, frames go to the disk. With half as much, delivered ones go.
+HEADROOM, MOST_HEADROOM = 0.5, 1 << 30
 _WRITE_BYTES = 16 << 20  # at a time
 
 
@@ -59,6 +59,7 @@ class Outbox:
     ) -> None:
         self._loop, self._requests, self._changed = loop, requests, changed
         self._memory_bytes, self._spool, self._disk = memory_bytes, spool, disk
+        self._headroom = min(HEADROOM * memory_bytes, MOST_HEADROOM)
         self._owners: Sequence[Ownership] = ()
         self._by_shard: dict[int, dict[Kept, None]] = defaultdict(dict)  # released, in order
         self._retries: set[int] = set()
@@ -69,7 +70,8 @@ class Outbox:
 
     @property
     def is_short(self) -> bool:
-        return self._bytes > DROPPING * self._memory_bytes
+        """Whether the disk doesn't keep up."""
+        return self._bytes > self._memory_bytes - self._headroom / 2
 
     @property
     def is_full(self) -> bool:
@@ -199,11 +201,9 @@ class Outbox:
         """The later step's frames go first, since the older step holds up everything."""
         while self.is_short and (spare := self._next_to_leave(delivered=True)):
             self._free(next(iter(spare)))
-        if self._is_writing or self._bytes <= SPILLING * self._memory_bytes:
+        if self._is_writing or self._bytes <= self._memory_bytes - self._headroom:
             return
-        frames = self._next_to_leave(delivered=True)
-        if not frames and self.is_short:
-            frames = self._next_to_leave(delivered=False)
+        frames = self._next_to_leave(delivered=True) or self._next_to_leave(delivered=False)
         batch, nbytes = [], 0
         for kept in frames:
             batch.append(kept)

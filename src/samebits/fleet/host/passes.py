@@ -9,6 +9,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from samebits.errors import Unavailable
 from samebits.fleet.checks.host import HostChecks
 from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.host.outbox import Outbox, Parcel
@@ -30,6 +31,7 @@ class _Pass:
     parcel: Parcel
     copy: int | None = None  # once it has begun
     began: float = 0.0
+    closed_at: float | None = None  # when its try closed
     unchecked: int = 0  # values, in frames that no check has begun for
     is_checking: bool = False
     ended: LeafResult | None = None
@@ -48,11 +50,13 @@ class Passes:
         copies: WorkingCopies,
         outbox: Outbox,
         checks: HostChecks,
+        watchdog: float,
         changed: Callback,
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
         self._shards, self._replicas, self._copies, self._outbox = shards, replicas, copies, outbox
         self._checks, self._changed, self._clock = checks, changed, clock
+        self._watchdog = watchdog
         self._values = sum(shard.size * len(shard.uses) for shard in shards)
         self._open: dict[TryId, OpenStep] = {}  # the older first
         self._passes: dict[tuple[TryId, int], _Pass] = {}
@@ -66,7 +70,9 @@ class Passes:
         for id in before.keys() - self._open.keys():
             self._replicas.abandon(id)
         for key in [key for key in self._passes if key[0] not in self._open]:
-            self._outbox.discard(self._passes.pop(key).parcel)
+            closed = self._passes.pop(key)
+            closed.closed_at = self._clock()
+            self._outbox.discard(closed.parcel)
         for claim in claims:
             earlier = self._passes.get(key := (claim.id, claim.leaf))
             if claim.id not in self._open or (earlier and not earlier.parcel.is_lost):
@@ -83,11 +89,21 @@ class Passes:
         passes = self._passes.values()
         return tuple(Leaf(x.parcel.id, x.leaf, not x.parcel.is_lost, x.result) for x in passes)
 
+    def require_progress(self) -> None:
+        """Other hosts take over a leaf that hangs, so none of them would ever notice."""
+        for each in self._running:
+            if each.closed_at is not None and self._clock() - each.closed_at > self._watchdog:
+                raise Unavailable(
+                    f"This host's pass for leaf {each.leaf} of step {each.step} still hangs, "
+                    f"{self._watchdog:g} s after the other hosts finished that step."
+                )
+
     def room(self) -> int:
+        """A leaf that is late may hang, so none is claimed to wait behind it."""
         ending = 0
         if self._leaf_seconds is not None:
-            begun_by = self._clock() + LEAD_SECONDS - self._leaf_seconds
-            ending = sum(each.began <= begun_by for each in self._running)
+            due = self._clock() - self._leaf_seconds
+            ending = sum(abs(each.began - due) <= LEAD_SECONDS for each in self._running)
         return max(self._replicas.free() + ending - len(self._waiting), 0)
 
     def advance(self) -> None:

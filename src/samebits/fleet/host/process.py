@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
-from samebits.config import Evaluation
+from samebits.config import Cluster, Evaluation
 from samebits.fleet.checks.host import HostChecks
 from samebits.fleet.checks.judging import Judge
 from samebits.fleet.compute.memory import ComputeMemory
@@ -62,7 +62,7 @@ class HostProcess:
         me: Identity,
         memory: ComputeMemory,
         evaluation: Evaluation,
-        timeout: float,
+        cluster: Cluster,
         spot_checks: tuple[float, Turns],
         send: Callable[[Report | Differed], None],
         note_move: Callback,
@@ -75,7 +75,14 @@ class HostProcess:
         self._held: list[Callback] = []
         self._reports = Reports(loop, self._state, send)
         self._peers = peers.Peers(
-            loop, me.listener, me.name, me.secret, me.pair, me.fleet, timeout, self._on_request
+            loop,
+            me.listener,
+            me.name,
+            me.secret,
+            me.pair,
+            me.fleet,
+            cluster.timeout,
+            self._on_request,
         )
         requests = Requests(self._peers)
         self._checks = checks = HostChecks(
@@ -118,7 +125,13 @@ class HostProcess:
         self._outbox = Outbox(loop, requests, for_frames, spool, disk, self._changed)
         replicas = Replicas(loop, memory, loop.throw)
         self._passes = Passes(
-            shards, replicas, self._copies, self._outbox, checks, self._reports.soon
+            shards,
+            replicas,
+            self._copies,
+            self._outbox,
+            checks,
+            cluster.watchdog,
+            self._reports.soon,
         )
 
     def follow(self, table: Table) -> None:
@@ -140,6 +153,7 @@ class HostProcess:
         self._reports.follow(self._table)
 
     def _state(self) -> Report:
+        self._passes.require_progress()
         moves = self._passes.moves + self._copies.moves + self._owner.moves
         if moves != self._moves:
             self._moves = moves
@@ -186,21 +200,20 @@ class HostProcess:
         """Every host asks just after a commit, which the owner may not have heard of or applied."""
 
         def on_answer(message: Answer, buffers: Sequence[Buffer]) -> None:
-            roster = self._table.roster
-            if not isinstance(message, Later):
-                reply(message, buffers)
-            elif self._copies.serve(request, reply):
-                pass
-            elif (
-                roster
-                and roster.owners[request.shard].host == self._me
-                and time.monotonic() < until
-            ):
+            if isinstance(message, Later) and self._copies.serve(request, reply):
+                return
+            if isinstance(message, Later) and self._will_have(request) and time.monotonic() < until:
                 self._hold(partial(self._give_weights, host, request, reply, until))
             else:
                 reply(message, buffers)
 
         self._owner.on_request(host, request, memoryview(b""), on_answer)
+
+    def _will_have(self, request: FetchWeights) -> bool:
+        roster, commit = self._table.roster, self._table.commit
+        if not (roster and commit):
+            return False
+        return roster.owners[request.shard].host == self._me and request.step > commit.step
 
     def _hold(self, ask_again: Callback) -> None:
         def release() -> None:

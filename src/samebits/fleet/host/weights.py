@@ -93,6 +93,7 @@ class WorkingCopies:
         # One copy stays with its step while that is open, and otherwise goes to the older.
         for each in sorted(steps, key=lambda each: (each.id.step in goals, -each.id.step)):
             self._uses[self._copy_for(each.id.step)].goal = each
+        self._fetches.give_up_waiting()
         self._advance_all()
 
     def ready(self) -> tuple[int, ...]:

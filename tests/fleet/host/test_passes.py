@@ -1,0 +1,126 @@
+"""When a host asks for a leaf, and when that leaf's frames and result may count."""
+
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from samebits.errors import Unavailable
+from samebits.fleet.host.outbox import Outbox
+from samebits.fleet.host.passes import LEAD_SECONDS, Passes
+from samebits.fleet.messages import Claim, LeafResult, OpenStep, Ownership, Serial, TryId
+from samebits.fleet.transfers import Frame, Term
+from samebits.optim.quanta import FIRST_TRY
+from samebits.system.spool import Spool
+from tests.fleet.host.fakes import FakeLoop, FakeRequests, FakeThreads
+
+SHARDS, WATCHDOG = 10, 100.0
+RESULT = LeafResult(1.0, 1, {}, (), 1.0)
+OLDER, LATER, SECOND_TRY = TryId(1, b"a"), TryId(2, b"a"), TryId(1, b"b")
+
+
+class Scene:
+    """It stands for one replica, and for working copies whose `checks` end when a test says."""
+
+    def __init__(self):
+        self.loop, self.requests, self.running, self.checks = FakeLoop(), FakeRequests(), None, []
+        self.abandon = self.hold = self.aim_at = self.end_reading = Mock()
+        outbox = Outbox(self.loop, self.requests, 1000, Spool(0, 0), FakeThreads(self.loop), Mock())
+        outbox.follow((Ownership("a", Serial(1, 1)),) * SHARDS)
+        shards = [SimpleNamespace(size=1, uses=(0,))] * SHARDS
+        self.passes = Passes(
+            shards, self, self, outbox, Mock(), WATCHDOG, Mock(), lambda: self.loop.now
+        )
+
+    def free(self):
+        return int(not self.running)
+
+    def run(self, id, attempt, leaf, copy, on_frame, on_result, *_):
+        self.running = SimpleNamespace(id=id, leaf=leaf, on_frame=on_frame, on_result=on_result)
+
+    def ready(self):
+        return 1, 2
+
+    def begin_reading(self, step):
+        return 0
+
+    def check(self, copy, then):
+        self.checks.append(then)
+
+    def claim(self, *claims, steps=(OLDER, LATER)):
+        opened = [OpenStep(id, FIRST_TRY, ()) for id in steps]
+        self.passes.follow(opened, [Claim(Serial(), id, leaf) for id, leaf in claims])
+
+    def give(self, shards):
+        for shard in shards:
+            terms = (Term(self.running.leaf, 0),)
+            self.running.on_frame(Frame(self.running.id, shard, terms, 0, (), b""), b"code")
+
+    def end(self, result=RESULT):
+        running, self.running = self.running, None
+        running.on_result(result)
+
+    def sent(self):
+        return [sent.request.frame.shard for sent in self.requests.take()]
+
+
+def test_nothing_of_a_leaf_counts_until_its_weights_are_hashed_again():
+    scene = Scene()
+    scene.claim((LATER, 0))
+    scene.give(range(SHARDS))
+    scene.end()
+    assert scene.sent() == [] and scene.passes.leaves()[0].result is None
+    (check,) = scene.checks
+    check()
+    assert scene.sent() == list(range(SHARDS)) and scene.passes.leaves()[0].result == RESULT
+
+
+def test_a_check_releases_only_the_frames_that_were_made_before_it_began():
+    scene = Scene()
+    scene.claim((OLDER, 0))
+    scene.give(range(7))
+    scene.checks.pop()()
+    assert scene.sent() == list(range(5))
+
+
+def test_a_second_try_drops_all_that_the_first_has_left():
+    scene = Scene()
+    scene.claim((OLDER, 0), (OLDER, 1))
+    scene.give(range(7))
+    scene.claim((OLDER, 2), steps=(SECOND_TRY, LATER))
+    scene.abandon.assert_any_call(OLDER)
+    scene.checks.pop()()
+    scene.end(None)
+    assert scene.sent() == [] and scene.passes.leaves() == () and not scene.running
+
+
+def test_the_older_steps_leaf_goes_first_and_a_repeated_claim_runs_once():
+    scene, order = Scene(), []
+    scene.claim((LATER, 0))
+    scene.claim((LATER, 1), (OLDER, 5), (LATER, 0))
+    while scene.running:
+        order.append(scene.running.leaf)
+        scene.end()
+    assert order == [0, 5, 1]
+
+
+def test_the_next_leaf_is_asked_for_just_before_one_should_end_but_not_behind_a_late_one():
+    scene, rooms = Scene(), []
+    scene.claim((OLDER, 0), (OLDER, 1))
+    scene.loop.run(10)
+    scene.end()
+    for seconds in 10 - 1.5 * LEAD_SECONDS, LEAD_SECONDS, 5:
+        scene.loop.run(seconds)
+        rooms.append(scene.passes.room())
+    assert rooms == [0, 1, 0]
+
+
+def test_a_leaf_that_outlasts_its_step_by_a_watchdog_is_an_error():
+    scene = Scene()
+    scene.claim((OLDER, 3))
+    scene.loop.run(2 * WATCHDOG)
+    scene.claim(steps=(LATER,))
+    scene.passes.require_progress()
+    scene.loop.run(WATCHDOG + 1)
+    with pytest.raises(Unavailable, match="leaf 3 of step 1 still hangs"):
+        scene.passes.require_progress()
