@@ -106,7 +106,7 @@ def test_held_out_patterns_are_the_runs_only_while_it_has_hosts(tmp_path, monkey
     shard(tmp_path, "web-2")
     restarted = resolve_for(run, config, ())[0]
     monkeypatch.setattr(type(RunLog.open(run).state), "under_way", True)
-    with pytest.warns(UserWarning, match="left out"):
+    with pytest.warns(UserWarning, match="Left out"):
         joined = resolve_for(run, config, (), joining=True)[0]
     sizes = [(len(x.held_out), len(x.held_out_sets["web"])) for x in (before, joined, restarted)]
     assert sizes == [(100, 100), (100, 100), (200, 200)]

@@ -43,10 +43,10 @@ def _with_lists(
         if key[-1].endswith("mask") or not (others := [x for x in others if x not in known]):
             continue
         name, is_trained_on = ".".join(key), key[0] == "data" and key[-1] == "files"
-        advice = f" To train on them, use samebits amend --set {name}=..." if is_trained_on else ""
+        advice = f" To train on more, use samebits amend --set {name}=..." if is_trained_on else ""
         warnings.warn(
-            f"{name} matches {count(len(others), 'file')} that the run doesn't have, which are "
-            f"left out: {first_few(others, 3)}.{advice}",
+            f"{name} matches {count(len(others), 'file')} that the run doesn't have. Left out: "
+            f"{first_few(others, 3)}.{advice}",
             stacklevel=2,
         )
     return tables
