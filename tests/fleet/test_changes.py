@@ -84,7 +84,9 @@ def test_the_loss_of_half(run, lost):
 
 
 def test_the_loss_of_all(run):
-    signal_all(signal.SIGKILL, *run.begin(3))
+    hosts = run.begin(3)
+    run.takes_steps()
+    signal_all(signal.SIGKILL, *hosts)
     saved = run.state.saved
     run.works_on(run.hosts(2, "--min-hosts=2"))
     assert all(run.fleets) and run.state.current.checkpoint.step >= saved > 0
