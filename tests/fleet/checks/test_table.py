@@ -5,8 +5,11 @@ from msgspec.structs import replace
 
 from samebits.fleet import decisions
 from samebits.fleet import messages as m
+from samebits.fleet.messages import Checked
+from samebits.fleet.table.checks import Checks
 from samebits.fleet.table.table import FleetTable
 from samebits.optim import optimizer
+from samebits.store.log.entries import RunState
 from tests.fleet.table import simulation
 from tests.fleet.table.simulation import LEAVES, World, storm, toy_spec
 from tests.fleet.table.toy_hosts import ToyHost
@@ -100,3 +103,10 @@ def test_an_idle_host_that_owes_checks_gets_a_leaf_which_nobody_awaits(owes):
     idle.checked = m.Checked(owes=owes)
     world.run_to(7, limit=60)
     assert any(name == idle.name for *_, name in world.passes) == owes
+
+
+def test_a_host_whose_processes_start_again_takes_back_no_pieces():
+    checks = Checks("leader", are_on=True)
+    for agreed in 0, 250, 0, 3:
+        checks.note("host", Checked(agreed=agreed))
+    assert checks.take_passed(RunState()).pieces == 253

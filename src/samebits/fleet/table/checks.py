@@ -22,8 +22,11 @@ class Checks:
         self._loaded = 0  # the step after which this leader began
 
     def note(self, name: str, checked: Checked) -> None:
-        """An earlier leader may have counted the pieces of a host's first report."""
-        self._agreed += checked.agreed - self._reported.get(name, checked).agreed
+        """An earlier leader may have counted the pieces of a host's first report.
+
+        A host whose processes have started again counts from zero.
+        """
+        self._agreed += max(checked.agreed - self._reported.get(name, checked).agreed, 0)
         self._reported[name] = checked
         if name == self._leader:
             self.conclusions = tuple(x for x in self.conclusions if x.hash not in checked.confirmed)
