@@ -4,7 +4,7 @@
         --set data.seq=8192 --set train.precision=int8-full --set train.batch=128
 
 The host gets the shape that it would have in such a fleet. It owns no shards, and drops each frame.
-The peak is that of all its processes together, without the pages of files.
+The peak is that of all its processes together, sampled every ten seconds.
 """
 
 import os
@@ -63,13 +63,16 @@ def stream(job: Job, shape: Shape, leaves: int, quantum: float) -> None:
     children = fork_ranks(job, shared, None, processes.portable)
     sizes: list[int] = []
     results: list[LeafResult | None] = []
-    peaks = [0]
+    peaks: list[int] = []
+    sampling: list[float] = []
 
     def take(frame: Frame, payload: memoryview) -> None:
         sizes.append(len(payload))
 
     def sample() -> None:
+        began = time.thread_time()
         peaks.append(memory(me))
+        sampling.append(time.thread_time() - began)
         loop.later(SAMPLE_SECONDS, sample)
 
     with closing(Loop()) as loop:
@@ -82,14 +85,16 @@ def stream(job: Job, shape: Shape, leaves: int, quantum: float) -> None:
         for number in range(leaves):
             before, own, began = cpu_seconds(family(me)), cpu_seconds([me]), time.perf_counter()
             sizes.clear()
+            sampling.clear()
             leaf = number % job.spec.leaves(1)
             replicas.run(TryId(1, b""), FIRST_TRY, leaf, 0, take, results.append)
             loop.run(replicas.free)
+            before, own = before + sum(sampling), own + sum(sampling)
             click.echo(
                 f"leaf {number}: {time.perf_counter() - began:.2f} s, "
                 f"{cpu_seconds(family(me)) - before:.1f} s of CPU, of which the host process took "
                 f"{cpu_seconds([me]) - own:.2f}; {len(sizes)} frames of {sum(sizes) / values:.2f} "
-                f"bytes a value; {results[-1]!s:.40}"
+                f"bytes a value; loss {results[-1].loss:.6g}"
             )
         click.echo(f"peak: {max(*peaks, memory(me)) / GIB:.2f} GiB")
         processes.end_all(children)
