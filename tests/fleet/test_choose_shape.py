@@ -2,7 +2,7 @@ import pytest
 
 from samebits.config import LayoutWishes
 from samebits.errors import NoMemory
-from samebits.fleet.choose_shape import choose_shape, memory_of
+from samebits.fleet.choose_shape import ALL_BLOCKS, choose_shape, memory_of
 from samebits.job import load
 from samebits.layout.layout import HostShape
 from samebits.planning.overhead import usable_bytes
@@ -35,9 +35,9 @@ def test_a_host_with_less_memory_gives_up_the_cheapest_things_first(spec):
         for gib in range(32 * 4, 0, -1):
             shapes.append(chosen(spec, gib / 4))
     costs = [(shape.recompute, -shape.copies) for shape in shapes]
-    assert costs == sorted(costs) and costs[0] == (0, -2) and costs[-1][0] > 1
+    assert costs == sorted(costs) and costs[0] == (0, -2) and costs[-1][0] > ALL_BLOCKS
     assert (0, -1) in costs and any(0 < recompute < 1 for recompute, _ in costs)
-    assert all(shape.attention_bytes for shape in shapes if shape.recompute == 1)
+    assert all(shape.attention_bytes for shape in shapes if shape.recompute == ALL_BLOCKS)
 
 
 def test_a_host_without_a_disk_has_memory_for_the_shards_of_half_the_fleet(spec):
@@ -65,4 +65,4 @@ def test_every_core_works_on_as_few_leaves_as_can_be(spec, ranks, hosts, wishes,
 @pytest.mark.slow
 def test_the_9b_model_fits_64_hosts_of_32_gib_without_a_second_forward_pass():
     shape = chosen(spec_of("nine_billion.toml", "data.seq=8192", "train.batch=128"), 30.5, 64)
-    assert (shape.tp, shape.copies, shape.recompute) == (8, 1, 1)
+    assert (shape.tp, shape.copies, shape.recompute) == (8, 1, ALL_BLOCKS)

@@ -60,7 +60,7 @@ def test_every_cut_keeps_the_bits():
 
 
 @pytest.mark.usefixtures("every_layer_is_large")
-@pytest.mark.parametrize("recompute", [0.5, 1])
+@pytest.mark.parametrize("recompute", [0.5, 1, 1.01])
 def test_rows_without_their_padding_and_prompts_keep_the_bits(recompute):
     batch = test_padding.chats(512, [100, 60], prompt=0.7)
     graph = harness.trace(test_padding.llama(), batch, precision="bf16")
@@ -95,5 +95,5 @@ def test_a_long_row_needs_far_less_than_its_logits_gradient(head, recompute):
 def test_where_memory_is_shortest_the_layer_keeps_no_panels_of_its_weights():
     model = Llama(LlamaConfig(1024, 1, 4, 32, 250_000))
     graph = harness.trace(model, harness.token_batch(1, 2048, 250_000), precision="bf16")
-    own, shared = activation_bytes(graph, 1, 4, 1)
+    own, shared = activation_bytes(graph, 1, 4, 1.01)
     assert 4 * own + shared < 1024 * 250_000 * 2

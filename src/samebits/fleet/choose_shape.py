@@ -29,6 +29,7 @@ STATES = 2  # of each shard: the committed one, and the next. A full save's can 
 PREPARING_BYTES = 16  # for each value
 LEAST_RESULTS = 2  # of attention, that a replica has in memory on their way to a disk or back
 FEWEST_SHORTENED = 2
+ALL_BLOCKS = 1.01  # recomputed, with the leanest output layer, but no second forward pass
 HOST_PROCESS_BYTES = 128 << 20  # beside its tensors
 LEAST_FRAMES = 4  # of the largest shard, that a spool holds in memory
 
@@ -107,7 +108,7 @@ def _leaner(
     if not host.diskless:
         yield (shape := replace(shape, owner_bytes=sizes.busy_totals))
     passing = LEAST_RESULTS * max(sizes.attention, default=0) * shape.replicas
-    yield (shape := replace(shape, recompute=1.0, attention_bytes=passing))
+    yield (shape := replace(shape, recompute=ALL_BLOCKS, attention_bytes=passing))
     yield (shape := replace(shape, shortened=FEWEST_SHORTENED))
     for eighths in range(1, 5):  # of the blocks. With more, the peak would be among the first.
         yield (shape := replace(shape, recompute=1 + eighths / 8))
@@ -117,7 +118,7 @@ def _leaner(
 def _recomputing_less(shape: Shape, room: Callable[[Shape], int]) -> Shape:
     """Past the level that keeps attention's results, to spool them takes less memory."""
     less = replace(shape, recompute=Level.ATTENTION_OPERANDS / Level.ATTENTION, attention_bytes=0)
-    if shape.recompute != 1 or room(less) < 0:
+    if shape.recompute != ALL_BLOCKS or room(less) < 0:
         return shape
     shape, too_little = less, 0.0
     for _ in range(RECOMPUTE_TRIES):

@@ -139,7 +139,7 @@ class Lowering:
         site = Site(index, node, kind, types, inputs, format, exact_peaks, self.graph.softmax_floor)
         with b.in_common(self._is_unsplit(index, *node.inputs)):
             chunked = b.passes.chunk_loss and chunk_loss.lower(
-                b, self.graph, site, self._values, self._backwards, min(self._recompute, 1)
+                b, self.graph, site, self._values, self._backwards, self._recompute
             )
             value, self._backwards[index] = chunked or LOWERINGS[node.op](b, site)
         return value

@@ -3,7 +3,8 @@
 A block is one item of a module list, such as a transformer's layer. One number from 0 to 1,
 `recompute`, gives every block a `Level`. As it rises, the blocks go up a level in turn, so what
 costs least for each byte goes first. At 1, a large output layer's logits are recomputed too.
-Beyond 1, the excess is the share of the blocks that don't even keep their inputs.
+Beyond 1, that layer packs its weights again for each chunk of tokens, and the excess is the share
+of the blocks that don't even keep their inputs.
 See journal/selective-recomputation.md.
 """
 

@@ -57,7 +57,7 @@ def cut_finely():
         ("lora", Shape(tp=2)),
         ("padding", Shape(tp=2)),
         pytest.param("a large output layer", Shape(tp=1), marks=pytest.mark.slow),
-        pytest.param("a large output layer", Shape(tp=4, recompute=1), marks=pytest.mark.slow),
+        pytest.param("a large output layer", Shape(tp=4, recompute=1.01), marks=pytest.mark.slow),
     ],
 )
 @pytest.mark.parametrize("before", [dict, cut_finely])

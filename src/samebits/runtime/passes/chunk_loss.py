@@ -57,7 +57,7 @@ def lower(
         label, classes = f"{site.label}.backward", site.types[0].shape[-1]
         lean = lean_logits.LeanOutputLayer(b, label, product, classes, targets, mask)
         backwards[layer] = lean.gradients
-        if recompute == 1:  # Two whole sets of panels would save a twentieth of two products.
+        if recompute > 1:  # Two whole sets of panels would save a twentieth of its time.
             b.never_packed.add(product.args[2].buffer)
     for rows, chunk in _chunks(b, product, None if lean else in_place):
         softmax = SoftmaxRows(b, site, chunk, targets.cut(*rows))

@@ -56,7 +56,7 @@ def layer_of(
     """
     for index in large_output_layers(graph):
         is_trained = graph.types[graph.nodes[index].inputs[1]].learns
-        pays = recompute == 1 if is_trained else recompute > 0
+        pays = recompute >= 1 if is_trained else recompute > 0
         if pays and index in values and values[index].buffer is logits.buffer:
             return index
     return None
