@@ -171,6 +171,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Encrypting the traffic between hosts](encryption.md)
 - [Requests between the hosts of a fleet](peers.md)
 - [The fleet's messages and its entry in the log](fleet-messages.md)
+- [A fleet's host process: its outbox, its working copies and its reports](fleet-host.md)
 - [A fleet's owner: states that never change, checked totals, and the first base](fleet-owner.md)
 - [Streaming a leaf, and fitting 9B on one host](fleet-leaves.md)
 - [A host needs only the run and its data](a-host-needs-only-the-run.md)
