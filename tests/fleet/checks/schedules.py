@@ -96,7 +96,7 @@ class ToyHost:
 
     def _work(self, rank, kind, step):
         if step > self.world.state.position:
-            self.world.work[step][self.machine, rank, kind] = next(self.world.moments), self.name
+            self.world.work[step][self.machine, rank, kind] = next(self.world.moments), self
 
     def _piece(self, rank, kind):
         """Its hash says when it was taken."""
@@ -126,12 +126,13 @@ class World:
     def elect(self):
         self.leader = Checks("", are_on=True)
 
-    def join(self, machine=None):
-        name = next(self._names)
+    def join(self, machine=None, name=None):
+        """A host keeps its `name` if only its processes begin again."""
+        name = name or next(self._names)
         machine = machine or f"machine-{name}"
-        self.named[name], self.last_on[machine] = (machine, None), name
+        self.named[name] = machine, None
         self._log_members()
-        self.hosts[name] = ToyHost(self, name, machine)
+        self.hosts[name] = self.last_on[machine] = ToyHost(self, name, machine)
         return self.hosts[name]
 
     def kill(self, name):
@@ -221,7 +222,7 @@ def storm(seed, steps=150):
                 machines.append(host.machine)
             case "restart":
                 world.kill(host.name)
-                world.join(host.machine)
+                world.join(host.machine, host.name if world.step % 2 else None)
             case "elect":
                 world.elect()
             case "share":

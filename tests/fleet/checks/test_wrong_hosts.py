@@ -17,19 +17,20 @@ NO_FULL_SAVES = ["checkpoint.every=1000000", "checkpoint.seconds=1000000"]
 
 
 class Fleet(FleetRun):
-    """Each host is on a machine of its own, and errs in whatever it has been told to."""
+    """A host errs in whatever it has been told to. By default its name is that of its machine."""
 
     def __init__(self, folder):
         super().__init__(folder)
         self.overrides, self.on = DELAYED + MORE_SHARDS, {}
 
-    def add(self, machine, errs="", min_hosts=3, ranks=1, sets=()):
-        self.infect(machine, errs)
+    def add(self, name, errs="", machine=None, min_hosts=3, ranks=1, sets=()):
+        self.infect(name, errs)
+        machine = machine or name
         line = ["env", f"NODE_NAME={machine}", sys.executable, "-m", "tests.fleet.checks.bad_core"]
-        line += [self.trap(machine), "join", CONFIG, "--run", self.url, "--address=127.0.0.1"]
+        line += [self.trap(name), "join", CONFIG, "--run", self.url, "--address=127.0.0.1"]
         line += [f"--ranks={ranks}", f"--min-hosts={min_hosts}"]
         sets = *self.overrides, "cluster.spot_checks=1", *sets
-        self.on[machine] = self.adopt([*map(str, line), *(f"--set={each}" for each in sets)])
+        self.on[name] = self.adopt([*map(str, line), *(f"--set={each}" for each in sets)])
 
     def begin_on(self, machines="abc", **options):
         for machine in machines:
@@ -215,3 +216,25 @@ def test_an_owner_that_leaves_after_a_wrong_update_has_it_redone_and_no_heir_is_
     assert not any(host.confirmed for host in checks.suspects)
     if wrong := fleet.wrong_steps:  # An heir that begins from a full save sees nothing wrong.
         assert not checks.faults and not checks.is_checked(wrong[0])
+
+
+def test_two_hosts_stop_and_keep_no_doubtful_step(fleet):
+    fleet.begin_on("ab", min_hosts=2)
+    fleet.clears(5)
+    fleet.infect("b", "backward")
+    for host in fleet.on.values():
+        assert "too few hosts to tell which is wrong" in host.ends_with(4)
+    assert fleet.state.step >= 5 and not fleet.wrong_steps
+
+
+def test_two_hosts_of_one_machine_have_a_third_fail_a_test_of_its_own(fleet):
+    """Its ranks are a TP group, and its host process contradicts them."""
+    options = {"min_hosts": 2, "ranks": 2, "sets": ["layout.tp=2"]}
+    fleet.add("bad", **options)
+    for host in "a1", "a2":
+        fleet.add(host, machine="a", **options)
+    fleet.wait(lambda: fleet.state.current and len(fleet.state.current.hosts) == 3, "all hosts")
+    fleet.clears(fleet.state.step + 1)
+    fleet.infect("bad", "forward")
+    assert "failed a test of its own" in fleet.bars("bad").text
+    fleet.ends_right()

@@ -1,12 +1,12 @@
 """The leader's side of the spot checks: which steps are cleared, and what holds a commit back."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from samebits.fleet.messages import Checked, Conclusion
 from samebits.results.spot_checks import Turns
 from samebits.store.log.entries import RunState
 from samebits.trust.faults import Passed
-from samebits.trust.sweeps import NEVER, Clearing, oldest_of
+from samebits.trust.sweeps import NEVER, Clearing
 
 
 class Checks:
@@ -54,7 +54,7 @@ class Checks:
             for host in hosts
         ]
         self._kinds.update(kind for report, _ in stays for kind in report.turns)
-        turns = oldest_of([_turns_of(*stay, sorted(self._kinds), state) for stay in stays])
+        turns = _turns_of(stays, sorted(self._kinds), state)
         before = self._clearing.cleared
         # Only the hosts that were there before can say which of the earlier kinds are no more.
         if turns and all(report.others for report, since in stays if since < self._loaded):
@@ -69,16 +69,19 @@ class Checks:
         return passed if passed != Passed(0) else None
 
 
-def _turns_of(report: Checked, since: int, kinds: Iterable[str], state: RunState) -> Turns:
-    """A host has had the log's turns, and needs none for the steps up to its machine's `since`.
+def _turns_of(stays: Sequence[tuple[Checked, int]], kinds: Iterable[str], state: RunState) -> Turns:
+    """The turns that each kind has had on all hosts, given their reports and their `since`.
 
-    None is past the log's position, so that a host which is logged meanwhile is given none.
+    A host has had the log's turns, and needs none for the steps before its machine came. None
+    counts after which it may have called a kind that nobody knows yet. And none is past the log's
+    position, so that a host which is logged meanwhile is given none.
     """
+    limit = min((max(report.others, since) for report, since in stays), default=0)
     turns = {}
     for kind in kinds:
-        # No turn counts after which the host may have called a kind that nobody knows yet.
-        own = (min(each, report.others) for each in report.turns.get(kind, (report.others,) * 3))
-        pairs = zip(own, state.checks.turns.get(kind, NEVER), strict=True)
-        a, b, c = (min(max(*pair, since), state.position) for pair in pairs)
+        own = [(x.turns[kind], since) for x, since in stays if kind in x.turns]
+        oldest = (min([limit, *(max(x[at], since) for x, since in own)]) for at in range(3))
+        pairs = zip(oldest, state.checks.turns.get(kind, NEVER), strict=True)
+        a, b, c = (min(max(pair), state.position) for pair in pairs)
         turns[kind] = a, b, c
     return turns
