@@ -1,6 +1,7 @@
 """Every reader takes the checkpoints that owners write, and none meets the saved initial state."""
 
 import shutil
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -16,6 +17,7 @@ from tests.cluster.test_increments import DELAYED, verified
 from tests.fleet.host.owners import Fleet, Recorded
 
 STEPS = 4
+HOSTS = {"hosts": 2, "ranks": 2}
 pytestmark = pytest.mark.slow
 
 
@@ -50,7 +52,7 @@ def test_no_command_names_step_0(run):
         RunLog.open(run).checkpoint(0)
 
 
-@pytest.mark.parametrize("train", [samebits.train_reference, samebits.train])
+@pytest.mark.parametrize("train", [samebits.train_reference, partial(samebits.train, **HOSTS)])
 def test_other_trainers_go_on_and_the_initial_state_is_then_deleted(reference, run, train):
     train(CONFIG, run, until=STEPS + 1, overrides=DELAYED)
     assert RunLog.open(run).state.latest.digest == reference.records[STEPS].digest
@@ -67,6 +69,16 @@ def test_a_replay_an_export_and_a_fork_start_from_it(reference, run, tmp_path):
     assert len({x.read_bytes() for x in tmp_path.glob("*-out/model.safetensors")}) == 1
     samebits.fork(run, CONFIG, tmp_path / "fork", step=2, overrides=DELAYED)
     assert RunLog.open(tmp_path / "fork").state.origin.digest == reference.records[1].digest
+
+
+def test_hosts_in_lockstep_replay_from_a_fleets_full_save(reference, tmp_path):
+    with Fleet(reference, tmp_path) as fleet:
+        fleet.stop_at(STEPS)
+        fleet.finish_saves()
+        fleet.end()
+    assert not RunLog.open(tmp_path).checkpoint(3).is_increment
+    samebits.train(CONFIG, tmp_path, until=STEPS + 1, overrides=DELAYED, **HOSTS)
+    assert samebits.replay(tmp_path, 4, 5, job=reference.job, **HOSTS).equal == 2
 
 
 def test_a_backup_has_the_base_and_recovers_without_its_log(run, tmp_path):
