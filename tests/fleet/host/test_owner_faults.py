@@ -14,6 +14,7 @@ from samebits.errors import Diverged
 from samebits.fleet import transfers as t
 from samebits.fleet.host import acquire, state, update
 from samebits.fleet.host.acquire import ChainDamaged, MissedHash
+from samebits.fleet.host.totals import Total
 from samebits.fleet.weight_coding import Rows
 from samebits.store import open_store
 from samebits.store.checkpoints.manifests import read_manifest
@@ -141,7 +142,14 @@ def test_steps_go_on_during_a_full_save_and_an_heir_writes_the_rest(change, tmp_
         check_every_checkpoint(fleet)
 
 
-def test_a_hand_over_brings_the_totals_of_a_step_under_way(tmp_path):
+@pytest.mark.parametrize("is_intact", [True, False])
+def test_a_hand_over_brings_the_intact_totals_of_a_step_under_way(is_intact, tmp_path, monkeypatch):
+    def spoiled(total, real=Total.as_frame):
+        frame, code = real(total)
+        return frame, code[:-1] + b"\1"
+
+    if not is_intact:
+        monkeypatch.setattr(Total, "as_frame", spoiled)
     with Fleet(recorded(), tmp_path) as fleet:
         fleet.stop_at(2)
         number, (first, _) = matrix().number, fleet.hosts["h1"].table.commit.open
@@ -163,7 +171,8 @@ def test_a_hand_over_brings_the_totals_of_a_step_under_way(tmp_path):
         fleet.loop.run(lambda: donor.name not in fleet.hosts)
         fleet.stop_at(2)
         terms = (*frame.terms, frame.terms[0]._replace(leaf=1))
-        assert ask(lambda at: t.Offer(at, first.id, number, terms), b"") == t.Lacking(terms[1:])
+        lacking = t.Lacking(terms[1:] if is_intact else terms)
+        assert ask(lambda at: t.Offer(at, first.id, number, terms), b"") == lacking
         fleet.go_on()
 
 

@@ -5,6 +5,7 @@ Whichever it is, the state counts only once it has the hash that the leader vouc
 
 import threading
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -13,7 +14,7 @@ import numpy as np
 from samebits.errors import Damaged, Diverged
 from samebits.fleet import hashes
 from samebits.fleet.host.state import Memory, State
-from samebits.fleet.host.totals import Total
+from samebits.fleet.host.totals import ChangedFrame, Total
 from samebits.fleet.host.update import Updater, with_step
 from samebits.fleet.host.workers import REBUILD, Workers
 from samebits.fleet.messages import Commit, TryId
@@ -207,7 +208,8 @@ def take_over(
         size = sum(part.size for part in frame.parts)
         code, rest = rest[:size], rest[size:]
         if frame.id in totals:
-            totals[frame.id].add(frame, code, donor)
+            with suppress(ChangedFrame):  # Its terms are then sent or computed again.
+                totals[frame.id].add(frame, code, donor)
     return states
 
 
