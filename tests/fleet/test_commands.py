@@ -106,6 +106,7 @@ def test_ctrl_c_saves_every_step_and_the_run_resumes(run):
 def test_a_lost_file_is_made_up_for_while_all_processes_go_on(run):
     run.overrides += ("checkpoint.seconds=1e6",)
     hosts = run.begin(2)
+    run.wait(lambda: run.state.latest, "an increment")
     before, store = processes_of(*hosts), open_store(run.url)
     while "the store had lost a file" not in run.causes:  # A new base may just have come.
         folder = run.state.latest.folder
