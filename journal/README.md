@@ -231,6 +231,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [A bucket wherever a path works](a-bucket-for-a-path.md)
 - [Who reads a user's dataset class](who-reads-a-class.md)
 - [New folders, and quicker tests](folders-and-quick-tests.md)
+- [A shorter manual, and merges that saved nothing](a-shorter-manual.md)
 
 ## Measurements
 
