@@ -20,7 +20,7 @@ from samebits.data.table import held_out_files, held_out_rows, named_sets, with_
 from samebits.errors import Refused
 from samebits.job import Job
 from samebits.job.amended import HostJob
-from samebits.job.data_finder import DataFinder, Era, OtherData, eras_of, memo_of
+from samebits.job.data_finder import DataFinder, Era, OtherData, eras_of, memo_of, moved
 from samebits.job.deferred_weights import deferred_weights
 from samebits.models.trained import lineage
 from samebits.spec import Place, vocab_of
@@ -196,8 +196,7 @@ def _hold_out_as_last_time(job: Job, era: Era, keys: Table, files: Table, sets: 
             table = with_held_out_files((last.table or training) | tokenizer, files, Path.cwd())
             held_out = held_out_files(table, vocab)
         except Refused as problem:
-            option = "--set data.held_out=PATH"
-            raise Refused(f"{problem} If it has moved, say where with {option}.") from None
+            raise moved(problem, "--set data.held_out=PATH") from None
         if not files and last.fingerprint not in (held_out.seal(), None):
             raise Refused(
                 "The run's held-out data has changed since it was recorded. Restore it, or to "
@@ -209,8 +208,7 @@ def _hold_out_as_last_time(job: Job, era: Era, keys: Table, files: Table, sets: 
         tables = config.override(tables, sets)
         opened, tables = named_sets(tables, training, Path.cwd(), vocab, kept=kept)
     except Refused as problem:
-        option = "--set held_out.NAME.files=PATH"
-        raise Refused(f"{problem} If it has moved, say where with {option}.") from None
+        raise moved(problem, "--set held_out.NAME.files=PATH") from None
     lineage.require_no_other_tokens({"held_out_tables": tables}, era.sources)
     for name, dataset in opened.items():
         if name in kept and last.sets.get(name) not in (dataset.seal(), None):

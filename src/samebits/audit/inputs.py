@@ -17,7 +17,7 @@ from samebits.data.memo import confirmed
 from samebits.data.recorded import names_held_out_files
 from samebits.errors import Diverged, Refused
 from samebits.job import Job
-from samebits.job.data_finder import DataFinder, Era, OtherData
+from samebits.job.data_finder import DataFinder, Era, OtherData, moved
 from samebits.job.feeding import with_fed_rows
 from samebits.spec import Spec, differences
 from samebits.store.fed_rows import LoggedRows
@@ -166,8 +166,7 @@ def _published(era: Era, keys: config.Table) -> models.Weights:
         try:
             weights = models.from_table(table | keys, Path.cwd())[1]
         except Refused as error:
-            option = "--set model.pretrained=FOLDER"
-            raise Refused(f"{error} If it has moved, say where with {option}.") from None
+            raise moved(error, "--set model.pretrained=FOLDER") from None
     if weights is None:
         raise Refused(
             "The run started from weights, but doesn't say where they were. "

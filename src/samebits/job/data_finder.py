@@ -77,6 +77,11 @@ class OtherData(Refused):
     """Files that could be read, and that are none of the run's data."""
 
 
+def moved(problem: Refused, option: str) -> Refused:
+    """The refusal of an input that can't be opened, with the `option` that says where it is."""
+    return Refused(f"{problem} If it has moved, say where with {option}.")
+
+
 class DataFinder:
     """Opens the datasets that have a run's fingerprints.
 
@@ -169,7 +174,7 @@ class DataFinder:
                 "fingerprint than the run's. Restore it, or say where it is with "
                 f"{self._advice(source)}."
             )
-        raise Refused(f"{found} If it has moved, say where with {self._advice(source)}.")
+        raise moved(found, self._advice(source))
 
     def _advice(self, source: RecordedSource) -> str:
         return source.advice().replace("--set data.files=", self._option or "--set data.files=")
@@ -204,8 +209,7 @@ class DataFinder:
                         f"With {file or f'that data.{key}'}, it has another fingerprint than the "
                         "run's."
                     )
-                advice = f"If it has moved, say where with {self._advice(source)}."
-                problems.append(Refused(f"{found} {advice}"))
+                problems.append(moved(found, self._advice(source)))
         if problems:
             return problems[0]
         if key.endswith("weight"):
