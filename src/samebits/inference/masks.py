@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Iterator
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +15,6 @@ from samebits.inference.ranks import RankState
 from samebits.interop.pytorch.unfed_arguments import OF_TOKENIZERS, UNFED
 from samebits.job.padding import counts_padding, is_numbered_from_zero, is_padded_at_the_end
 from samebits.models.trained.model import Trained
-from samebits.runtime.program import Forward
 
 _AT_ONCE = 256  # rows
 _UNFOLLOWED = (
@@ -121,8 +119,7 @@ def _sees_no_later_token(graph: Graph, rank: RankState) -> bool:
     if graph.output is None or "input_ids" not in graph.fields:
         return False
     size, width = graph.leaf_rows, graph.types[graph.output].shape[-1]
-    make = partial(Forward, graph, [graph.output], size, rank.group, rank.weights)
-    forward = rank.programs.get(("predict", id(graph), graph.output, size), make)
+    forward = rank.forward(graph, graph.output, size)
     batch = {name: np.ones((size, *x.shape), x.dtype) for name, x in graph.fields.items()}
     half = batch["input_ids"].shape[-1] // 2
     before = forward.run(batch)[0].reshape(-1, width)[:half].copy()

@@ -19,7 +19,6 @@ from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.models.trained.model import Trained
 from samebits.nn.tape import OUTPUT
-from samebits.runtime.program import Forward
 from samebits.system import shared
 
 
@@ -96,13 +95,11 @@ def _outputs(
     require_plain(graph, unread, dataset, np.arange(*rows), rank, scored=False)
     # A program takes whole leaves. Copies of the last row fill them out.
     size = math.ceil(rows.size / graph.leaf_rows) * graph.leaf_rows
-    make = partial(Forward, graph, [node], size, rank.group, rank.weights)
-    forward = rank.programs.get(("predict", id(graph), node, size), make)
     batch = dataset.read(np.arange(rows.lo, rows.lo + size).clip(max=rows.hi - 1))
     for name, field in graph.fields.items():
         if dataset.fields.get(name) != field:  # At most its shape is needed.
             batch[name] = np.zeros((size, *field.shape), field.dtype)
-    (output,) = forward.run(batch)
+    (output,) = rank.forward(graph, node, size).run(batch)
     if rank.group.index:  # The group's first rank has the same.
         return np.empty(0, np.float32)
     return output[: rows.size * len(output) // size].copy()

@@ -15,6 +15,7 @@ from samebits.inference.quantized import quantize, require_room_to_quantize
 from samebits.inference.weights import Weights, load_apart
 from samebits.models.trained.model import WeightReader
 from samebits.runtime.likelihood import Term
+from samebits.runtime.program import Forward
 from samebits.runtime.scoring import Scorer
 from samebits.system import machine, processes
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
@@ -70,6 +71,10 @@ class RankState(NamedTuple):
             Scorer, graph, rows, self.group, self.weights, None, term, metrics, misses=misses
         )
         return self.programs.get(("score", id(graph), rows, term, metrics, misses), make)
+
+    def forward(self, graph: Graph, node: int, rows: int) -> Forward:
+        make = partial(Forward, graph, [node], rows, self.group, self.weights)
+        return self.programs.get(("predict", id(graph), node, rows), make)
 
 
 def arrange(

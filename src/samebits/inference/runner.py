@@ -134,11 +134,12 @@ class Runner:
         rows: int,
         work: Callable[[RankState, Span], Result],
         on_progress: Callable[[int, int], None] = lambda done, total: None,
+        most: int | None = None,
     ) -> list[Result]:
-        """What `work` returns for each micro-batch of the first `rows` rows, in order."""
+        """What `work` returns for each micro-batch, of up to `most` of the first `rows` rows."""
         leaves = -(-rows // graph.leaf_rows)
         layout = self.arrange(graph, leaves)
-        most = graph.leaf_rows * micro_batch(graph, leaves, layout)
+        most = most or graph.leaf_rows * micro_batch(graph, leaves, layout)
         spans = [Span(first, min(first + most, rows)) for first in range(0, rows, most)]
 
         def own_share(rank: RankState) -> dict[Span, Result]:

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from samebits import data as datasets
+from samebits.arithmetic.tree import Span
 from samebits.config import PrecisionName
 from samebits.data.text.chat import ChatTemplate
 from samebits.data.text.encoding import answers, in_turns
@@ -182,23 +183,21 @@ def _score_padded(
     term = _scored_term(runner.trained, graph, number)
     rows, unread = _micro_batch_rows(graph, term, len(data), layout), unread_fields(trained, data)
 
-    def work(rank: RankState) -> dict[int, Likelihood]:
-        found = {}
-        for first in range(0, len(data), rows)[rank.replica :: layout.replicas]:
-            # Copies of the last row fill out the last micro-batch.
-            indices = np.arange(first, first + rows).clip(max=len(data) - 1)
-            require_plain(graph, unread, data, indices, rank)
-            scorer = rank.scorer(graph, rows, term, misses=greedy)
-            _, (losses, counts), *misses = scorer.run(data.read(indices))
-            require_within_mask(graph, data, indices, int(counts.sum()))
-            count = min(rows, len(data) - first)
-            for row in range(count):
-                is_greedy = not misses[0][0][row] if greedy else None
-                found[first + row] = Likelihood(0 - float(losses[row]), int(counts[row]), is_greedy)
-            rank.tell(count)
+    def work(rank: RankState, span: Span) -> list[Likelihood]:
+        # Copies of the last row fill out the last micro-batch.
+        indices = np.arange(span.lo, span.lo + rows).clip(max=span.hi - 1)
+        require_plain(graph, unread, data, indices, rank)
+        scorer = rank.scorer(graph, rows, term, misses=greedy)
+        _, (losses, counts), *misses = scorer.run(data.read(indices))
+        require_within_mask(graph, data, indices, int(counts.sum()))
+        found = []
+        for row in range(span.size):
+            is_greedy = not misses[0][0][row] if greedy else None
+            found.append(Likelihood(0 - float(losses[row]), int(counts[row]), is_greedy))
         return found
 
-    return _in_order(runner.run(trained.graph, layout, work, counting(on_progress, len(data))))
+    parts = runner.over_rows(graph, len(data), work, on_progress, most=rows)
+    return [each for part in parts for each in part]
 
 
 def _in_order(parts: Sequence[dict[int, Likelihood]]) -> list[Likelihood]:
