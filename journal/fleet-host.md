@@ -30,7 +30,7 @@ Owners take frames of both open steps, even before they have the state, so that 
 - A leaf stays `coming` after it has given up frames, until a new owner says that it lacks one. A hand-over with its totals therefore costs no pass.
 - Frames that wait for a hash go to the disk too. At first only a shortage sent them there, which also set off a hash and dropped delivered frames.
 - A file holds 256 MB and goes with its last frame. One file with holes punched would reach ext4's largest size after about 3,000 leaves (W).
-- A disk that gave back wrong bytes was at first used on, and its test took 39 s where the others took under 20 (M). Now it is used no more.
+- A disk that gave back wrong bytes was at first used on, and its test took 39 s where the others took under 23 (M). Now it is used no more.
 - An owner took a wrong checksum for `Diverged`, which ended the fleet and left out the owner for its sender's flip. Now it answers `Later`.
 
 Frames get 8 GB of the disk, and differences 4 GB.
