@@ -2,6 +2,7 @@ import pytest
 
 from tests.cluster.real import kill, session
 from tests.fleet.real import FleetRun
+from tests.store.servers import minio, s3_url  # noqa: F401
 
 
 @pytest.fixture

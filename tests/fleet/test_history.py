@@ -8,6 +8,7 @@ import pytest
 import samebits
 from samebits.store import open_store
 from samebits.store.log.run_log import RunLog
+from tests.cluster.real import ROOT
 from tests.fleet.real import signal_all
 
 pytestmark = pytest.mark.slow
@@ -80,3 +81,16 @@ def test_a_damaged_increment_costs_only_its_steps(run):
     run.stop()
     assert all(run.fleets) and damaged not in run.state.checkpoints
     is_sound(run)
+
+
+def test_an_heir_rebuilds_its_shards_from_a_bucket(run, s3_url, tmp_path, monkeypatch):
+    """A bucket's client doesn't survive a fork, so the hosts are new interpreters."""
+    (tmp_path / "sitecustomize.py").write_text("from tests.fleet import switch\nswitch.turn_on()")
+    monkeypatch.setenv("PYTHONPATH", f"{tmp_path}:{ROOT}", prepend=":")
+    run.url = s3_url
+    leader, *survivors = run.begin(3)
+    run.takes_steps(7)
+    signal_all(signal.SIGKILL, leader)
+    run.works_on(survivors)
+    run.stop()
+    assert set(run.fleets) == {1} and samebits.verify(run.url).problems == ()
