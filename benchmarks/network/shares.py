@@ -1,7 +1,8 @@
 """A job's share, where each stage's time went, and what each fault cost.
 
 FILES are the outputs of `benchmarks.network.target`: each host's of `solo` and `join`, and one of
-`log`. It fails if a step that was computed twice has two digests.
+`log`. With those of `benchmarks.spot.machine`, it gives the delivered share too.
+It fails if a step that was computed twice has two digests.
 """
 
 import json
@@ -15,9 +16,11 @@ from typing import Any
 import click
 import msgspec
 
+from benchmarks.spot.account import Account, Machine
+from benchmarks.spot.schedule import Life
 from samebits.layout.layout import Layout, StageLayout
 from samebits.results.record import StepRecord
-from samebits.store.log.entries import Entry, Generation, Saved, Steps
+from samebits.store.log.entries import Entry, Generation, Members, Saved, Steps
 from samebits.store.log.loading import Loading
 
 Event = dict[str, Any]
@@ -32,11 +35,15 @@ def events_in(path: Path) -> Iterator[Event]:
 
 
 class LoggedGeneration:
-    """`ends` has when each of its steps was committed, and `saves` each of its full saves."""
+    """`ends` has when each of its steps was committed, and `saves` each of its full saves.
+
+    On the fleet's step, `changes` has the times and entries of those that changed its hosts.
+    """
 
     def __init__(self, entry: Generation, began: float) -> None:
         self.entry, self.began = entry, began
         self.layout = msgspec.convert(entry.layout, Layout)
+        self.changes: list[tuple[float, Members]] = []
         self.records: list[StepRecord] = []
         self.ends: dict[int, float] = {}
         if entry.checkpoint and entry.cause == "resumed":  # No fault is to blame for the pause.
@@ -59,6 +66,10 @@ class Measurements:
         self.steps: dict[tuple[int, str], list[Event]] = defaultdict(list)  # by generation and host
         self.notices = Counter[str]()
         self.kills: list[float] = []
+        self.entries: list[tuple[float, Entry]] = []
+        self.lives: list[tuple[str, Life]] = []
+        self.events: list[list[Event]] = []  # of the steps, for each life of a machine
+        self.batch = 0
         for path in paths:
             self._read(path)
         if not self.generations:
@@ -66,6 +77,7 @@ class Measurements:
 
     def _read(self, path: Path) -> None:
         steps: list[Event] = []
+        events: list[Event] = []
         peak = 0.0
         for event in events_in(path):
             peak = max(peak, event.get("gib", 0.0))
@@ -76,16 +88,27 @@ class Measurements:
                     steps, peak = self.steps[event["generation"], event["name"]], 0.0
                 case "StepRecord":
                     steps.append(event | {"gib": peak})
+                    events.append(steps[-1])
+                case "Life":
+                    self.lives.append((event["host"], Life(**event["life"])))
+                    self.events.append(events)
+                    events = []
+                case "Batch":
+                    self.batch = event["rows"]
                 case "Killed":
                     self.kills.append(event["time"])
                 case "Notice":
                     self.notices[event["text"].partition("\n")[0]] += 1
                 case "Entry":
                     self._add_entry(msgspec.convert(event["entry"], Entry), event["time"])
+        self.events.append(events)
 
     def _add_entry(self, entry: Entry, time: float) -> None:
+        self.entries.append((time, entry))
         if isinstance(entry, Generation):
             self.generations[entry.number] = LoggedGeneration(entry, time)
+        elif isinstance(entry, Members):
+            self.generations[entry.generation].changes.append((time, entry))
         elif isinstance(entry, Steps):
             self.generations[entry.generation].add(entry, time)
         elif isinstance(entry, Saved) and not entry.checkpoint.is_increment:
@@ -94,11 +117,18 @@ class Measurements:
     def records(self) -> list[StepRecord]:
         return [record for each in self.generations.values() for record in each.records]
 
-    def share(self, generation: LoggedGeneration) -> float:
-        """Of its steps after the first. A machine that wasn't timed counts as the median one."""
+    def rate(self, machine: str) -> float:
+        """In rows a second. A machine that wasn't timed counts as the median one."""
         rates = {name: fmean(1 / x for x in times) for name, times in self.row_seconds.items()}
-        machines = (host.name.rsplit("-", 2)[0] for host in generation.entry.hosts)
-        solo = sum(rates.get(name, median(rates.values())) for name in machines)
+        return rates.get(machine, median(rates.values()))
+
+    def account(self) -> Account:
+        machines = [Machine(life, self.rate(name)) for name, life in self.lives]
+        return Account(self.entries, machines, self.batch)
+
+    def share(self, generation: LoggedGeneration) -> float:
+        """Of its steps after the first, if its hosts never changed."""
+        solo = sum(self.rate(host.name.rsplit("-", 2)[0]) for host in generation.entry.hosts)
         calm = generation.records[1:]
         rows = sum(sum(record.rows) for record in calm) / len(generation.layout.pipeline)
         rows -= sum(record.kept_rows or 0 for record in calm)
@@ -127,11 +157,17 @@ def describe(found: Measurements, generation: LoggedGeneration) -> Iterator[str]
             f"  step {record.step}: {record.seconds:.1f} s, ended {at:.1f} s in, "
             f"{record.digest[:16]}{kept}"
         )
+    for time, change in generation.changes:
+        hosts = sum(bool(host.address) for host in change.hosts)
+        yield f"  {hosts} hosts from {time - generation.began:.1f} s in: {change.cause}"
     for step, time in generation.saves.items():
-        yield f"  the full save of step {step} took {time - generation.ends[step]:.1f} s"
+        took = time - generation.ends.get(step, generation.began)
+        yield f"  the full save of step {step} took {took:.1f} s"
     if calm := records[1:]:
-        share = f", a share of {found.share(generation):.1%}" if found.row_seconds else ""
+        has_share = found.row_seconds and not generation.changes
+        share = f", a share of {found.share(generation):.1%}" if has_share else ""
         yield f"  After the first step: a mean of {fmean(x.seconds for x in calm):.2f} s{share}"
+    if calm and not entry.fleet:
         names = "stage", "hosts", "slots", "recompute", "compute s", "busiest", "GB sent", "GiB"
         yield "".join(f"{name:>10}" for name in (*names, *CPU))
         for number, stage in enumerate(generation.layout.pipeline):
@@ -151,11 +187,26 @@ def _stage(found: Measurements, generation: LoggedGeneration, stage: StageLayout
         return
     yield f"{fmean((x[-1]['sent'] - x[0]['sent']) / (len(x) - 1) for x in hosts) / 1e9:.2f}"
     yield f"{max(steps[-1]['gib'] for steps in hosts):.1f}"
+    used = _cpu_used(hosts)
+    yield from (f"{used[name] / used.total():.0%}" for name in CPU if used.total())
+
+
+def _cpu_used(hosts: Sequence[Sequence[Event]]) -> Counter[str]:
     used = Counter[str]()
     for before, after in (pair for steps in hosts for pair in pairwise(steps)):
         if after["cpu"]["owner"] >= before["cpu"]["owner"]:  # Otherwise the ranks had ended.
             used.update({name: after["cpu"][name] - before["cpu"][name] for name in CPU})
-    yield from (f"{used[name] / used.total():.0%}" for name in CPU if used.total())
+    return used
+
+
+def _all_hosts(found: Measurements) -> Iterator[str]:
+    """Means for a host's step, through all changes."""
+    hosts = [steps for steps in found.events if len(steps) > 1]
+    if count := sum(len(steps) - 1 for steps in hosts):
+        sent, used = sum(x[-1]["sent"] - x[0]["sent"] for x in hosts), _cpu_used(hosts)
+        peak = max(step["gib"] for steps in hosts for step in steps)
+        yield f"A host sent {sent / count / 1e9:.2f} GB a step, and took at most {peak:.1f} GiB."
+        yield f"Its core-seconds a step: {', '.join(f'{x} {used[x] / count:.2f}' for x in CPU)}"
 
 
 def compare_digests(records: Sequence[StepRecord]) -> str:
@@ -168,29 +219,42 @@ def compare_digests(records: Sequence[StepRecord]) -> str:
     return f"Steps that were computed again, all with equal digests: {twice or 'none'}"
 
 
-@click.command(help=__doc__)
-@click.argument("files", nargs=-1, required=True, type=FILE)
-@click.option("--against", type=FILE, help="The `log` of another run of the same spec.")
-def main(files: Sequence[Path], against: Path | None) -> None:
-    found = Measurements(files)
+def report(found: Measurements, against: Path | None) -> Iterator[str]:
     if times := sorted(map(fmean, found.row_seconds.values())):
-        print(
+        yield (
             f"Alone, {len(times)} machines took a median of {median(times):.2f} s a row "
             f"({times[0]:.2f} to {times[-1]:.2f})."
         )
     for generation in found.generations.values():
-        print(*describe(found, generation), sep="\n")
-    print()
+        yield from describe(found, generation)
+    yield ""
+    yield from _all_hosts(found)
+    yield from found.account().describe() if found.lives and times else _restarts(found)
+    for text, count in found.notices.most_common(20):
+        yield f"Printed {count} times: {text}"
+    yield compare_digests(found.records())
+    if against:
+        others = Measurements([against]).records()
+        compare_digests(found.records() + others)
+        both = {x.step for x in others} & {x.step for x in found.records()}
+        yield f"{len(both)} steps are in both runs, all with equal digests."
+
+
+def _restarts(found: Measurements) -> Iterator[str]:
     trained = [each for each in found.generations.values() if each.ends]
     calm = max((each.records[1:] for each in trained), key=len, default=[])
     for before, after in pairwise(trained):
         if calm and after.entry.cause != "resumed":
             cost = fault_seconds(before, after, fmean(record.seconds for record in calm))
-            print(f"Generation {after.entry.number} ({after.entry.cause}) cost {cost:.1f} s.")
-    for text, count in found.notices.most_common(20):
-        print(f"Printed {count} times: {text}")
-    others = Measurements([against]).records() if against else []
-    print(compare_digests(found.records() + others))
+            yield f"Generation {after.entry.number} ({after.entry.cause}) cost {cost:.1f} s."
+
+
+@click.command(help=__doc__)
+@click.argument("files", nargs=-1, required=True, type=FILE)
+@click.option("--against", type=FILE, help="The `log` of another run of the same spec.")
+def main(files: Sequence[Path], against: Path | None) -> None:
+    for line in report(Measurements(files), against):
+        print(line)
 
 
 if __name__ == "__main__":

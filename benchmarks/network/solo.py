@@ -36,13 +36,18 @@ def row_seconds(
     """
 
     def timed(layers: int, *more: str) -> float:
-        changes = [*overrides, "train.gradients=integer", f"model.layers={layers}", *more]
-        job, layout = load(config, changes)[0], Layout((ranks,), ranks, (1,), micro_batch=1)
-        return fmean(map(sum, time_passes(job, layout, seconds))) / job.graph.leaf_rows
+        changes = [*overrides, f"model.layers={layers}", *more]
+        return whole_row_seconds(config, ranks, changes, seconds)
 
     small = f"model.vocab={SMALL_VOCABULARY}"
     layer = (timed(LAYERS, small) - timed(1, small)) / (LAYERS - 1)
     return timed(1) + layer * (load(config, overrides)[0].spec.model["layers"] - 1)
+
+
+def whole_row_seconds(config: Path, ranks: int, overrides: Sequence[str], seconds: float) -> float:
+    job = load(config, [*overrides, "train.gradients=integer"])[0]
+    layout = Layout((ranks,), ranks, (1,), micro_batch=1)
+    return fmean(map(sum, time_passes(job, layout, seconds))) / job.graph.leaf_rows
 
 
 def time_passes(job: Job, layout: Layout, seconds: float) -> list[tuple[float, float]]:

@@ -1,6 +1,7 @@
 """A job on real hosts. Run the same line on each, with nothing else running there.
 
 Every command prints JSON lines. Keep them in files, and give those to `benchmarks.network.shares`.
+`join` also runs on release 0.6.0, so it imports only what that has too.
 """
 
 import json
@@ -14,16 +15,18 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 import msgspec
 
 import samebits
 from benchmarks import options
-from benchmarks.network.solo import TIMED_SECONDS, row_seconds
 from benchmarks.watch import family
-from samebits.store.log.run_log import RunLog
 from samebits.system import machine
+
+if TYPE_CHECKING:
+    from samebits.store.log.run_log import RunLog
 
 TARGET = Path(__file__).parents[1] / "target.toml"
 BY_HOST = ("compute", "rows", "hosts")  # The log has these, and in a large job they are long.
@@ -64,13 +67,23 @@ def cpu_seconds() -> dict[str, float]:
     """Those of the machine's cores so far. A rank's count only while it lives.
 
     Of a rank's threads, the first is its owner side, and the busiest other is taken to run the
-    passes. The rest code, send and save. `outside` has agents, the kernel and any tunnel.
+    passes. The rest code, send and save. On the fleet's step, the ranks only run and code passes,
+    and the host process is the owner side, with all transfers. `outside` has agents, the kernel and
+    any tunnel.
     """
     whole = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
     ticks = Counter(passes=0, owner=0, transfers=0, idle=whole[3] + whole[4], stolen=whole[7])
+    names = {}
     for pid in family(os.getpid()):
         with suppress(OSError):  # It has ended.
-            if Path(f"/proc/{pid}/comm").read_text().startswith("sb-rank"):
+            names[pid] = Path(f"/proc/{pid}/comm").read_text().strip()
+    for pid, name in names.items():
+        with suppress(OSError):
+            if name == "sb-host":
+                ticks["owner"] += _ticks(Path(f"/proc/{pid}"))
+            elif name.startswith("sb-rank") and "sb-host" in names.values():
+                ticks["passes"] += _ticks(Path(f"/proc/{pid}"))
+            elif name.startswith("sb-rank"):
                 threads = {x.name: _ticks(x) for x in Path(f"/proc/{pid}/task").iterdir()}
                 owner = threads.pop(str(pid), 0)
                 passes = max(threads.values(), default=0)
@@ -89,6 +102,13 @@ def _ticks(task: Path) -> int:
 def say(event: str, **facts: object) -> None:
     line = {"event": event, "host": socket.gethostname(), "time": round(time.time(), 2)}
     print(json.dumps(line | facts), flush=True)
+
+
+def say_log(log: "RunLog", first_entry: int = 0) -> None:
+    say("Batch", rows=log.spec_after(log.state.amendments).train.batch)
+    for record in log.history():
+        if record.index >= first_entry:
+            say("Entry", time=record.time, entry=msgspec.to_builtins(record.entry))
 
 
 def _step_reached(event: msgspec.Struct) -> int:
@@ -137,11 +157,14 @@ def main() -> None:
 @main.command()
 @config_option
 @click.option("--ranks", default=8)
-@click.option("--seconds", default=TIMED_SECONDS, help="For each of three models.")
+@click.option("--seconds", default=8.0, help="For each of three models.")
+@click.option("--whole", is_flag=True, help="Times the model itself, which must be small.")
 @options.overrides
-def solo(config: Path, ranks: int, seconds: float, overrides: Sequence[str]) -> None:
+def solo(config: Path, ranks: int, seconds: float, whole: bool, overrides: Sequence[str]) -> None:
     """Time this host alone."""
-    found = row_seconds(config, ranks, overrides, seconds)
+    from benchmarks.network.solo import row_seconds, whole_row_seconds
+
+    found = (whole_row_seconds if whole else row_seconds)(config, ranks, overrides, seconds)
     say("Solo", row_seconds=found, machine=machine.processor())
 
 
@@ -165,8 +188,9 @@ def join(config: Path, interface: str, last: int | None, linger: float, **argume
 @click.argument("run")
 def log(run: str) -> None:
     """Print RUN's log, so that the store can go. One host is enough."""
-    for record in RunLog.open(run).history():
-        say("Entry", time=record.time, entry=msgspec.to_builtins(record.entry))
+    from samebits.store.log.run_log import RunLog
+
+    say_log(RunLog.open(run))
 
 
 if __name__ == "__main__":

@@ -1,52 +1,53 @@
-"""Plays a seeded spot fleet with real compute, and says where the lost time went.
+"""Plays a seeded spot fleet with real compute, and says what share of its work it delivered.
 
-It needs root, `minio`, and a core for each host. The job first runs calmly, then through the
-changes, and at last loses all its hosts at once.
+It needs root, `minio`, and a core for each host. Time runs faster than on a real fleet by as much
+as a leaf here is quicker than there, and the links and the store keep their proportions to a leaf.
 """
 
 import math
+import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Sequence
-from dataclasses import replace
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import redirect_stdout
 from functools import partial
 from pathlib import Path
-from statistics import fmean, median_low
 
 import click
-from msgspec.structs import astuple
+import msgspec
 
 import samebits
 from benchmarks import options
+from benchmarks.network import shares, target
 from benchmarks.network.report import check
 from benchmarks.spot import schedule
-from benchmarks.spot.account import KEPT, Account
+from benchmarks.spot.account import WARM_UP
 from benchmarks.spot.fleet import SpotFleet
 from benchmarks.spot.schedule import Life
+from samebits.config import Cluster
 from samebits.job import load
-from samebits.results.times import Times
-from samebits.store.log.entries import Steps
 from samebits.system import machine
 
-SAVE_SECONDS, WEIGHTS_SECONDS = 30.0, 10.0  # as measured for the 2B model on real hosts
-EXCHANGE_SECONDS = 4.5  # of a step on such links, in which hosts wait for sums and weights
+# As measured for the 2B model on real hosts: a leaf alone, a full save, and sending all weights.
+LEAF_SECONDS, SAVE_SECONDS, WEIGHTS_SECONDS = 15.0, 105.0, 13.5
+LEAST_TIMEOUT = 3.0  # With less, a host whose one core is busy seems silent.
 
 
 @click.command(help=__doc__)
 @click.option("--config", type=options.CONFIG, default=Path(__file__).with_name("job.toml"))
-@click.option("--seed", default=1)
-@click.option("--hosts", default=16, help="The most. It begins with three quarters of them.")
-@click.option("--changes", default=12, help="Half of them are losses.")
-@click.option("--gap", default=240.0, help="Mean seconds between changes.")
-@click.option("--step", default=14.0, help="Seconds that a step should take on the first hosts.")
-@click.option("--batch", type=int, help="In place of --step, to repeat a run's job exactly.")
-@click.option("--calm", default=12, help="Steps that give the rate without faults.")
+@schedule.options
+@click.option("--speed", type=float, help="In place of the measured one, to repeat a run exactly.")
+@click.option("--calm", default=4, help="Steps between the warm-up and the changes.")
 @click.option("--lose-all/--no-lose-all", default=True, help="Times the loss of all hosts.")
 @click.option("--compare/--no-compare", default=True, help="With the reference, at equal cost.")
 @click.option("--python", default=sys.executable, help="The hosts', for another release.")
+@click.option("--begun-by", help="The Python of a release that takes step 1, and so sets the spec.")
+@click.option("--fleet-step", is_flag=True, help="Turns on the fleet's step.")
+@click.option("--against", type=shares.FILE, help="The log.out of another run of the same spec.")
 @click.option("--reference", type=Path, help="A folder that keeps the reference's runs.")
-@click.option("--keep", type=Path, help="A new folder for the store and the hosts' output.")
+@click.option("--keep", type=Path, help="A new folder for the store and all outputs.")
 @options.overrides
 def main(
     config: Path,
@@ -54,63 +55,76 @@ def main(
     hosts: int,
     changes: int,
     gap: float,
-    step: float,
-    batch: int | None,
+    speed: float | None,
     calm: int,
     lose_all: bool,
     compare: bool,
     python: str,
+    begun_by: str | None,
+    fleet_step: bool,
+    against: Path | None,
     reference: Path | None,
     keep: Path | None,
     overrides: Sequence[str],
 ) -> None:
-    cores = machine.cores()
+    cores = machine.cores()[:hosts]
     if len(cores) < hosts:
         raise click.UsageError(f"{hosts} hosts need {hosts} cores, not {len(cores)}.")
-    lives = schedule.plan(seed, changes, gap, hosts)
-    first_hosts = sum(life.comes < 0 for life in lives)
-    batch = batch or batch_for(config, overrides, first_hosts * (step - EXCHANGE_SECONDS))
-    overrides = [*overrides, f"train.batch={batch}"]
+    if begun_by and compare:
+        raise click.UsageError("The reference has this release's spec, so add --no-compare.")
+    plan, spec = schedule.plan(seed, changes, gap, hosts), load(config, overrides)[0].spec
+    sets = [f"--set={each}" for each in overrides]
+    with ThreadPoolExecutor(hosts) as threads:
+        row_seconds = list(threads.map(partial(_time_alone, [f"--config={config}", *sets]), cores))
+    speed = speed or LEAF_SECONDS / (sorted(row_seconds)[hosts // 2] * spec.train.leaf_rows)
     sizes = samebits.plan(config, hosts=hosts, ranks=hosts, overrides=overrides)
-    line = [str(config), "--ranks=1", f"--min-hosts={schedule.fewest_hosts(hosts)}"]
-    line += [f"--set={each}" for each in overrides]
     rates = {
-        "link_rate": 2 * sizes.parameters / WEIGHTS_SECONDS,
-        "store_rate": sizes.checkpoint_bytes / SAVE_SECONDS,
+        "link_rate": 2 * sizes.parameters / WEIGHTS_SECONDS * speed,
+        "store_rate": sizes.checkpoint_bytes / SAVE_SECONDS * speed,
     }
-    print(f"{machine.processor()}; batch {batch}; {len(lives)} machines in all", flush=True)
+    line = [f"--config={config}", "--ranks=1", f"--min-hosts={schedule.fewest_hosts(hosts)}"]
+    line += [f"--set=cluster.timeout={max(Cluster().timeout / speed, LEAST_TIMEOUT)}"]
+    line += [f"--set=layout.link_gbit={rates['link_rate'] * 8 / 1e9}", *sets]
+    print(f"{machine.processor()}; {speed:.2f} times as fast; {len(plan)} machines", flush=True)
     with tempfile.TemporaryDirectory() as scratch:
         folder = keep or Path(scratch)
-        with SpotFleet(folder, len(lives) + first_hosts, python, line, **rates) as fleet:
-            _start_first_hosts(fleet, lives, cores, 0)
-            calm_steps, usual = _run_calmly(fleet, first_hosts, calm, sizes.checkpoint_bytes)
-            if changes:  # The last step must end within their time, or changes would be too rare.
-                played = _play(fleet, lives, cores, changes * gap - usual)
-                steps = range(calm_steps.stop, _steps_later(fleet, 1) + 1)
-                _report(Account(fleet.log, played, calm_steps), steps, changes)
+        machines = len(plan) + hosts * lose_all
+        with SpotFleet(folder, machines, python, line, fleet_step, **rates) as fleet:
+            if begun_by:
+                begin = [begun_by, "-m", "samebits", "train", config, f"--run={fleet.url}", *sets]
+                subprocess.run([*begin, "--until=1"], check=True, stdout=subprocess.DEVNULL)
+                fleet.log.refresh()
+            first_entry = fleet.log.state.entries
+            _start_first_hosts(fleet, plan, cores, 0)
+            _steps_later(fleet, WARM_UP + calm)
+            start = time.time()
+            lives = [life.played(start, speed) for life in plan]
+            _play(fleet, lives, cores, start + changes * gap / speed)
+            _steps_later(fleet, 1)
+            with (folder / "log.out").open("w") as file, redirect_stdout(file):
+                for number, life in enumerate(lives):
+                    target.say("Solo", host=f"host{number}", row_seconds=row_seconds[life.core])
+                    target.say("Life", host=f"host{number}", life=msgspec.to_builtins(life))
+                target.say_log(fleet.log, first_entry)
             if lose_all:
-                _lose_all(fleet, lives, cores)
+                _lose_all(fleet, plan, cores)
             fleet.take_all()
-            entries = (record.entry for record in fleet.log.history())
-            records = [r for entry in entries if isinstance(entry, Steps) for r in entry.records]
-        last = max(record.step for record in records)
-        print(f"Step {records[-1].step} has the digest {records[-1].digest[:16]}", flush=True)
-        if not compare:
-            return
-        run = str((reference or Path(scratch)) / load(config, overrides)[0].spec.hash[:16])
-        samebits.train_reference(config, run, until=last, threads=len(cores), overrides=overrides)
-        check(records, run)
-    print(f"All {last} steps, and {len(records) - last} redone ones, equal the reference.")
+            records = fleet.log.steps()
+        found = shares.Measurements(list(folder.glob("*.out")))
+        for text in shares.report(found, against):
+            print(text, flush=True)
+        if compare:
+            run, last = str((reference or Path(scratch)) / spec.hash[:16]), records[-1].step
+            samebits.train_reference(config, run, until=last, threads=hosts, overrides=overrides)
+            check(records, run)
+            print(f"All {last} steps equal the reference.")
 
 
-def batch_for(config: Path, overrides: Sequence[str], core_seconds: float) -> int:
-    """Times a few steps of four leaves on one core."""
-    rows = load(config, overrides)[0].spec.train.leaf_rows
-    steps, overrides = [], [*overrides, f"train.batch={4 * rows}"]
-    with tempfile.TemporaryDirectory() as run:
-        options = {"ranks": 1, "threads": 1, "until": 2, "overrides": overrides}
-        samebits.train(config, run, on_step=steps.append, **options)
-    return rows * max(1, round(core_seconds / (steps[-1].compute[0] / 4)))
+def _time_alone(line: Sequence[str], cpu: int) -> float:
+    """With this release's kernels, so that the shares of all releases have one measure."""
+    command = ["taskset", "-c", str(cpu), sys.executable, "-m", "benchmarks.network.target", "solo"]
+    output = subprocess.check_output([*command, "--ranks=1", "--seconds=4", "--whole", *line])
+    return msgspec.json.decode(output)["row_seconds"]
 
 
 def _start_first_hosts(
@@ -121,39 +135,6 @@ def _start_first_hosts(
             fleet.start(machine_number, cpus[life.core])
 
 
-def _run_calmly(fleet: SpotFleet, hosts: int, count: int, save_bytes: int) -> tuple[range, float]:
-    """Returns the steps that were timed, and their median seconds."""
-    log = fleet.log
-    fleet.wait(lambda: log.state.current and len(log.state.current.hosts) == hosts, "all hosts")
-    warm = _steps_later(fleet, 1)
-    written = fleet.store.passed["written"]
-    steps = range(warm + 1, _steps_later(fleet, count) + 1)
-    saves = (fleet.store.passed["written"] - written) / save_bytes / len(steps)
-    seconds = list(map(Account(log, [], steps).seconds, steps))
-    print(
-        f"Calm steps: median {median_low(seconds):.2f} s, mean {fmean(seconds):.2f}, "
-        f"each with {saves:.2f} of a full save",
-        flush=True,
-    )
-    return steps, median_low(seconds)
-
-
-def _report(account: Account, steps: range, changes: int) -> None:
-    spent, kept = account.host_seconds(steps), account.kept(steps)
-    total = spent.total()
-    spent["dearer steps than at first"] = spent.pop(KEPT) - kept
-    gap = sum(map(account.seconds, steps)) / changes
-    print(f"Kept {kept / total:.1%} of {total:.0f} host-seconds, with a change every {gap:.0f} s")
-    for name, seconds in spent.most_common():
-        if seconds:
-            print(f"{seconds / total:6.1%} {name}")
-    print(*account.restarts(steps), sep="\n")
-    before, after = (account.commits[step].record.times for step in (steps[0] - 1, steps[-1]))
-    if before and after:
-        times = Times(*(b - a for a, b in zip(astuple(before), astuple(after), strict=True)))
-        print(f"By the account of `status`: {times.shares()[KEPT]:.1%}", flush=True)
-
-
 def _lose_all(fleet: SpotFleet, plan: Sequence[Life], cpus: Sequence[int]) -> None:
     fleet.take_all()
     lost_at = time.time()
@@ -162,23 +143,13 @@ def _lose_all(fleet: SpotFleet, plan: Sequence[Life], cpus: Sequence[int]) -> No
     print(f"After all hosts were lost, a new step took {time.time() - lost_at:.0f} s", flush=True)
 
 
-def _steps_later(fleet: SpotFleet, steps: int) -> int:
-    """Waits for so many new steps, and returns the last."""
+def _steps_later(fleet: SpotFleet, steps: int) -> None:
     goal = fleet.log.state.step + steps
     fleet.wait(lambda: fleet.log.state.step >= goal, f"step {goal}")
-    return goal
 
 
-def _play(
-    fleet: SpotFleet, plan: Sequence[Life], cpus: Sequence[int], seconds: float
-) -> list[Life]:
-    """Returns the lives with wall-clock times."""
-    zero = time.time()
-    lives = [
-        replace(life, comes=zero + life.comes, warned=zero + life.warned, taken=zero + life.taken)
-        for life in plan
-    ]
-    events = [(zero + seconds, lambda: None)]
+def _play(fleet: SpotFleet, lives: Sequence[Life], cpus: Sequence[int], end: float) -> None:
+    events = [(end, lambda: None)]
     for number, life in enumerate(lives):
         events.append((life.comes, partial(fleet.start, number, cpus[life.core])))
         events.append((life.taken, partial(fleet.take, number)))
@@ -188,7 +159,6 @@ def _play(
         if math.isfinite(at):
             fleet.wait(lambda at=at: time.time() >= at, "the next change")
             event()
-    return lives
 
 
 if __name__ == "__main__":

@@ -17,12 +17,13 @@ from tests.cluster.network import Network
 from tests.store.servers import Minio
 
 PATIENCE = 1800.0
+SWITCH = Path(__file__).with_name("switch")
 
 
 class SpotFleet(ExitStack):
     """Machines are numbered from 0, and each is used once. `line` is what follows `join`.
 
-    Rates are in bytes a second.
+    Their command is that of real hosts, `benchmarks.network.target`. Rates are in bytes a second.
     """
 
     def __init__(
@@ -31,6 +32,7 @@ class SpotFleet(ExitStack):
         machines: int,
         python: str,
         line: Sequence[str],
+        has_fleet_step: bool,
         link_rate: float,
         store_rate: float,
     ) -> None:
@@ -49,12 +51,14 @@ class SpotFleet(ExitStack):
         ip, port = listener.getsockname()
         endpoint = f"http://{ip}:{port}"
         names = {"AWS_ENDPOINT_URL": endpoint, "AWS_METADATA_ENDPOINT": endpoint, "NO_PROXY": ip}
+        if has_fleet_step:
+            names["PYTHONPATH"] = str(SWITCH)
         self._environment = os.environ | names
         self.log = RunLog(open_store(self.url))
 
     def start(self, machine: int, cpu: int) -> None:
         command = [*self._network.inside(machine), "taskset", "-c", str(cpu), self._python]
-        command += ["-m", "samebits", "join", *self._line, f"--run={self.url}", "--address=eth0"]
+        command += ["-m", "benchmarks.network.target", "join", *self._line, f"--run={self.url}"]
         with self._output(machine).open("w") as output:
             self._hosts[machine] = subprocess.Popen(
                 command, env=self._environment, stdout=output, stderr=output, process_group=0
@@ -88,7 +92,7 @@ class SpotFleet(ExitStack):
             self.log.refresh()
 
     def _output(self, machine: int) -> Path:
-        return self._folder / f"host{machine}.txt"
+        return self._folder / f"host{machine}.out"
 
 
 def _kill(host: subprocess.Popen[bytes]) -> None:

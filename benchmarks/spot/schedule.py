@@ -2,7 +2,10 @@
 
 import math
 import random
+from collections.abc import Callable
 from dataclasses import dataclass
+
+import click
 
 NOTICES = (0, 30, 120)  # seconds
 LARGEST_CHANGE = 6  # hosts
@@ -16,6 +19,22 @@ class Life:
     comes: float
     warned: float = math.inf
     taken: float = math.inf
+
+    def played(self, start: float, speed: float) -> "Life":
+        """In wall-clock times, if the changes begin at `start` and come so many times as fast."""
+        return Life(self.core, *(start + x / speed for x in (self.comes, self.warned, self.taken)))
+
+
+def options(command: Callable[..., None]) -> Callable[..., None]:
+    """The arguments of `plan`. The defaults give 9 to 15 hosts, and each notice once."""
+    for option in (
+        click.option("--gap", default=240.0, help="A real fleet's mean seconds between changes."),
+        click.option("--changes", default=6, help="Half of them are losses."),
+        click.option("--hosts", default=16, help="The most. It begins with three quarters."),
+        click.option("--seed", default=6),
+    ):
+        command = option(command)
+    return command
 
 
 def fewest_hosts(cores: int) -> int:

@@ -1,14 +1,13 @@
 import math
 from collections import Counter
-from types import SimpleNamespace
 
 import pytest
 
 from benchmarks.spot import schedule
-from benchmarks.spot.account import Account
+from benchmarks.spot.account import Account, Machine
 from benchmarks.spot.schedule import Life
 from samebits.results.record import StepRecord
-from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.entries import Steps
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -29,43 +28,36 @@ def test_three_short_runs_have_each_notice_once():
     assert sorted(round(x.taken - x.warned) for x in lost) == [0, 30, 120]
 
 
-def generation(at, *machines):
-    hosts = [SimpleNamespace(name=f"host{n}-1-ab") for n in machines]
-    return SimpleNamespace(time=at, entry=Generation(1, "", hosts, None))
-
-
-def step(at, number):
-    return SimpleNamespace(time=at, entry=Steps(1, (StepRecord(number, 0.0, 0.0, 1, 1.0, ""),)))
-
-
 def account_of(lives, *later):
-    """Two hosts have taken two calm steps of 10 s."""
-    history = [generation(0, 0, 1), step(10, 1), step(20, 2), *later]
-    return Account(SimpleNamespace(history=lambda: history), lives, calm=range(2, 3))
+    """Steps have 10 rows, and each machine computes one a second. Five steps have taken 10 s."""
+    ends = [*((10 * step, step) for step in range(1, 6)), *later]
+    entries = [(at, Steps(1, (StepRecord(n, 0.0, 0.0, 100, 1.0, ""),))) for at, n in ends]
+    return Account(entries, [Machine(life, 1.0) for life in lives], rows=10)
 
 
-def test_every_host_second_is_put_down_to_its_cause():
-    lives = [Life(0, -math.inf, 110, 150), Life(1, -math.inf, 25, 25), Life(1, 70)]
-    account = account_of(
-        lives,
-        *(generation(30, 0), step(45, 2), step(65, 3), step(85, 4)),
-        *(generation(86, 0, 2), step(100, 5), step(110, 6)),
-        *(generation(113, 2), step(135, 7), step(155, 8)),
-    )
-    losses = {"silent loss": 30, "waiting to join": 15, "join": 10, "slower steps": 0}
-    losses |= {"notice": 30, "left early": 15}
-    assert account.host_seconds(range(3, 9)) == {"kept": 120} | losses
-    assert account.kept(range(3, 9)) == 120
+def test_the_delivered_share_counts_new_rows_and_every_second_alive():
+    lives = [Life(0, -math.inf), Life(1, -math.inf, 55, 65), Life(1, 80)]
+    account = account_of(lives, (70, 5), (100, 6))
+    assert account.share(account.calm()) == 0.5
+    assert account.share(account.churn()) == 10 / (50 + 15 + 20)
 
 
-@pytest.mark.parametrize(("alone", "worth"), [(15, 15), (25, 20)])
-def test_steps_that_get_cheaper_or_dearer_add_nothing_to_the_time_kept(alone, worth):
-    lives = [Life(0, -math.inf), Life(1, -math.inf, 25, 25)]
-    account = account_of(lives, generation(30, 0), step(60, 3), step(60 + alone, 4))
-    assert account.kept(range(3, 5)) == 2 * worth
+def test_a_change_costs_what_its_steps_took_beyond_the_calm_share():
+    lives = [Life(0, -math.inf), Life(1, -math.inf, 50.5, 50.5)]
+    account = account_of(lives, (99.5, 6), (119.5, 7), (139.5, 8), (159.5, 9))
+    [(steps, text)] = account.disturbed()
+    assert (list(steps), text, account.calm()) == ([5, 6, 7], "a silent loss of 1", [3, 4, 8])
+    assert account.cost(steps) == pytest.approx(30, abs=0.2)
 
 
-@pytest.mark.parametrize(("ends", "lost"), [((29, 38, 50), 6), ((29, 38, 41), 0)])
-def test_slow_steps_are_a_loss_and_quick_ones_no_gain(ends, lost):
-    account = account_of([Life(0, -math.inf)] * 2, *map(step, ends, (3, 4, 5)))
-    assert account.host_seconds(range(3, 6))["slower steps"] == lost
+def test_no_step_counts_for_two_changes():
+    lives = [Life(0, -math.inf), Life(1, -math.inf, 55, 75), Life(2, 72), Life(3, 95), Life(4, 95)]
+    account = account_of(lives, *((10 * step, step) for step in range(6, 15)))
+    both = "a notice of 20 s for 1, and a join of 1"
+    assert account.disturbed() == [(range(5, 9), both), (range(9, 12), "a join of 2")]
+
+
+def test_steps_of_the_warm_up_are_left_out_even_if_a_change_came_among_them():
+    account = account_of([Life(0, -math.inf), Life(1, 5)])
+    assert account.churn() == range(3, 5)
+    assert "No step was calm" in list(account_of([Life(0, -math.inf), Life(1, 35)]).describe())[-1]

@@ -1,6 +1,7 @@
 """The commands that measure a job on real hosts."""
 
 import json
+import math
 import subprocess
 import sys
 
@@ -11,7 +12,7 @@ from click.testing import CliRunner
 from benchmarks.network import shares
 from samebits.layout.layout import Layout, StageLayout
 from samebits.results.record import StepRecord
-from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.entries import Generation, Host, Members, Steps
 from tests.jobs import ROOT, SMALLER, TINY
 
 
@@ -55,6 +56,27 @@ def two_stages(tmp_path, redone_digest):
 @pytest.mark.parametrize("text", ["a share of 80.0%", "cost 21.0 s", "equal digests: [3]"])
 def test_the_share_counts_a_row_once_and_a_fault_costs_its_redone_steps(tmp_path, text):
     assert text in two_stages(tmp_path, "same").output
+
+
+def test_a_fleet_whose_hosts_change_in_one_generation_has_a_delivered_share(tmp_path):
+    """A host that takes 1 s a row is joined by one that takes 2, and steps of 6 rows go on."""
+    layout, hosts = msgspec.to_builtins(Layout((1,), 1, (1,), 1)), (Host("a-1-ff", 1, "a:1"),)
+    entries = {0: Generation(1, "", hosts, None, layout, fleet=1)}
+    entries |= {10 * n: Steps(1, (StepRecord(n, 1.0, 1.0, 6, 10, ""),)) for n in range(1, 7)}
+    entries[41] = Members(1, "b joined", (*hosts, Host("b-1-ff", 1, "b:1")), ())
+    lines = [
+        {"event": "Entry", "time": time, "entry": msgspec.to_builtins(entry)}
+        for time, entry in sorted(entries.items())
+    ]
+    for host, seconds, comes in ("a", 1, -math.inf), ("b", 2, 40):
+        lines.append({"event": "Solo", "host": host, "row_seconds": seconds})
+        lines.append({"event": "Life", "host": host, "life": {"core": 0, "comes": comes}})
+    lines.append({"event": "Batch", "rows": 6})
+    (path := tmp_path / "output").write_text("\n".join(map(json.dumps, lines)))
+    output = CliRunner().invoke(shares.main, [str(path)], catch_exceptions=False).output
+    assert "2 hosts from 41.0 s in: b joined" in output and "a share of" not in output
+    assert "Delivered 40.0%" in output and "Calm: 60.0%" in output
+    assert "6.7 s for a join of 1" in output
 
 
 def test_a_redone_step_with_other_bits_fails(tmp_path):
