@@ -48,6 +48,8 @@ PRODUCTS = {
     "1.1B dx of Q, K and V": Product(512, 2048, (2048, 256, 256), 16, "", "B"),
     "1.1B frozen up": Product(512, 5632, (2048,), 1, "B", "A", "bfloat16"),
     "1.1B frozen dx": Product(512, 2048, (5632, 5632), 16, "", "A"),
+    "1.1B adapter dw": Product(5632, 16, (512,), 1, "A", ""),
+    "1.1B adapter dx": Product(512, 16, (5632,), 16, "", ""),
     "1.1B 32 tokens": Product(32, 5632, (2048,), 1, "B", "B"),
     "9B up": Product(2048, 3584, (4096,), 1, "B", "A", "bfloat16"),
     "9B attention's output": Product(2048, 4096, (1024,), 2, "B", ""),

@@ -28,6 +28,8 @@ Nothing was timed on Arm or with AMX.
 
 ## Choices for AMX
 
+These were made without the hardware. [The kernel that replaced this one](amx.md) was measured on it.
+
 These were reasoned, not measured.
 
 - **16 rows.** The vector tile has 8, which would load B twice as often. A float tile of 16 rows would spill, so the `amx` build has

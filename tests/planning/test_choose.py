@@ -75,6 +75,13 @@ def test_one_host_saves_memory_with_small_passes_and_several_hide_transfers_behi
     assert apart.micro_batch == 16
 
 
+def test_short_rows_share_a_pass_over_frozen_weights():
+    config = Path(__file__).parents[2] / "benchmarks/shapes/layers.toml"
+    changes = ["train.precision=int8-full", "lora.rank=8", "data.seq=512", "train.batch=4"]
+    spec = resolve(config, changes)[0].draft
+    assert choose_layout(spec, hosts_of(1, memory=64 * GIB), ANYTHING).micro_batch > 1
+
+
 @pytest.mark.parametrize("precision", ["bf16", "int8"])
 def test_one_host_takes_the_larger_group_that_is_as_fast_and_smaller(precision):
     config = Path(__file__).parents[2] / "benchmarks/shapes/gpt2.toml"

@@ -3,10 +3,11 @@
     python journal/experiments/next_precision/forward.py FOLDER [real]
 
 Times are the best and the median of runs in turn, by CPU time. Errors are against float64, on the
-queries, keys and values of SmolLM2-135M, which `real` downloads.
+queries, keys and values of SmolLM2-135M, which `real` downloads, and whose loss it shows.
 """
 
 import ctypes
+import itertools
 import os
 import subprocess
 import sys
@@ -22,8 +23,9 @@ from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import Format
 
 HERE = Path(__file__).parent
-FLAGS = """-O3 -shared -fPIC -fvisibility=hidden -ffp-contract=off -fno-strict-aliasing -fno-math-errno
--mavx2 -mfma -mbmi2 -mprfchw -mavx512f -mavx512bw -mavx512dq -mavx512vl -mavx512vnni"""
+FLAGS = """-O3 -shared -fPIC -fvisibility=hidden -ffp-contract=off -fno-strict-aliasing
+-fno-math-errno -mavx2 -mfma -mbmi2 -mprfchw -mavx512f -mavx512bw -mavx512dq -mavx512vl
+-mavx512vnni"""
 SETS = {"amx": ["-mavx512bf16"], "avx512vnni": []}
 
 
@@ -70,48 +72,63 @@ def in_turn(title, sides, shape, rounds, figure):
             run(out, *arrays)
             times[name].append(time.thread_time() - began)
             assert results.setdefault(name.split()[0], out.tobytes()) == out.tobytes(), name
-    cells = (f"{name} {figure(min(t)):.2f} / {figure(np.median(t)):.2f}" for name, t in times.items())
+    cells = (
+        f"{name} {figure(min(t)):.2f} / {figure(np.median(t)):.2f}" for name, t in times.items()
+    )
     print(title, *cells, sep="\n    ", flush=True)
 
 
-def real_heads():
+def loss_with(attention):
+    """SmolLM2's loss on 4 rows of this project's prose, with that attention."""
     import torch
     import transformers
 
-    name, found = "HuggingFaceTB/SmolLM2-135M", []
+    name = "HuggingFaceTB/SmolLM2-135M"
     model = transformers.AutoModelForCausalLM.from_pretrained(name, dtype="float32")
-    text = (HERE.parents[2] / "docs/architecture.md").read_text()
+    text = "".join(
+        x.read_text() for x in sorted((HERE.parents[2] / "docs/guides").glob("*.md"))[:6]
+    )
     tokens = transformers.AutoTokenizer.from_pretrained(name)(text, return_tensors="pt").input_ids
-    attend = torch.nn.functional.scaled_dot_product_attention
 
-    def keep(q, k, v, **options):
-        found.extend([x[0, h * len(x[0]) // 3].numpy() for x in (q, k, v)] for h in range(3))
-        return attend(q, k, v, **options)
+    def attend(q, k, v, **_):
+        q, k, v = (x[0].numpy() for x in (q, k, v))
+        group = len(q) // len(k)
+        heads = [attention(q[h], k[h // group], v[h // group]) for h in range(len(q))]
+        return torch.from_numpy(np.stack(heads))[None]
 
-    torch.nn.functional.scaled_dot_product_attention = keep
+    torch.set_num_threads(1)
+    torch.nn.functional.scaled_dot_product_attention = attend
     with torch.no_grad():
-        model.model(tokens[:, :1024])
-    return found
+        return [float(model(row, labels=row).loss) for row in tokens[:, :4096].split(1024, 1)]
 
 
-def errors():
-    found = {}
-    for head in real_heads():
-        q, k, v = (x.astype(np.float64) for x in head)
-        scores = np.where(np.tri(len(q), dtype=bool), q @ k.T * q.shape[1] ** -0.5, -np.inf)
-        p = np.exp(scores - scores.max(1, keepdims=True))
-        exact = p / p.sum(1, keepdims=True) @ v
-        arrays, out = [aligned(kernels.to_bf16(np.ascontiguousarray(x))) for x in head], aligned(head[0])
-        for name in "today amx", "split amx", "int8 amx":
-            FORWARD[name](out, *arrays)
-            found.setdefault(name, []).append(np.linalg.norm(out - exact) / np.linalg.norm(exact))
-    for name, x in found.items():
-        print(f"{name}: median {np.median(x):.2%}, worst {max(x):.2%}, of {len(x)} heads")
+def errors(name):
+    found = []
+
+    def attention(*head):
+        arrays = [aligned(kernels.to_bf16(np.ascontiguousarray(x))) for x in head]
+        FORWARD[name](out := aligned(head[0]), *arrays)
+        if next(calls) % 12 == 0:
+            q, k, v = (x.astype(np.float64) for x in head)
+            scores = np.where(np.tri(len(q), dtype=bool), q @ k.T * q.shape[1] ** -0.5, -np.inf)
+            p = np.exp(scores - scores.max(1, keepdims=True))
+            exact = p / p.sum(1, keepdims=True) @ v
+            found.append(np.linalg.norm(out - exact) / np.linalg.norm(exact))
+        return out
+
+    calls = itertools.count()
+    losses = np.round(loss_with(attention), 4)
+    print(
+        f"{name}: median {np.median(found):.2%}, worst {max(found):.2%}; losses {losses}",
+        flush=True,
+    )
 
 
 BUILDS = {isa: built(isa) for isa in SETS}
 FORWARD = {f"today {isa}": partial(today, isa) for isa in SETS} | {
-    f"{name} {isa}": partial(prototype, isa, f"{name}_forward") for name in ("split", "int8") for isa in SETS
+    f"{name} {isa}": partial(prototype, isa, f"{name}_forward")
+    for name in ("split", "int8")
+    for isa in SETS
 }
 PRODUCTS = {"today avx512vnni": partial(product, "avx512vnni", Format.BF16)}
 PRODUCTS |= {f"split {isa}": partial(prototype, isa, "split_product") for isa in SETS}
@@ -119,9 +136,12 @@ PRODUCTS |= {f"int8 {isa}": partial(product, isa, Format.INT8) for isa in (*SETS
 PRODUCTS |= {"today avx2": partial(product, "avx2", Format.BF16)}
 
 if "real" in sys.argv:
-    errors()
+    for side in "today amx", "split amx", "int8 amx":
+        errors(side)
 else:
     for tokens, size in (512, 64), (2048, 64), (2048, 128), (8192, 128):
         title = f"ns a score: {tokens} tokens, heads of {size}"
-        in_turn(title, FORWARD, (tokens, size), 3 + 40_000 // tokens, lambda t: 2e9 * t / tokens**2)
+        in_turn(
+            title, FORWARD, (tokens, size), 3 + 40_000 // tokens, lambda t, n=tokens: 2e9 * t / n**2
+        )
     in_turn("GOP/s: 1,792 cubed", PRODUCTS, (1792, 1792), 7, lambda t: 2e-9 * 1792**3 / t)

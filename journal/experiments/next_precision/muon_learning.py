@@ -80,6 +80,8 @@ if __name__ == "__main__":
         line = f"-m samebits train {task}.toml --run {name} --ranks 1 --set train.seed={seed}"
         environment = os.environ | {"PYTHONPATH": str(source_with(folder, operands))}
         with open(folder / f"{name}.log", "w") as log:
-            subprocess.run([sys.executable, *line.split()], cwd=folder, env=environment, stdout=log, stderr=log)
+            subprocess.run(
+                [sys.executable, *line.split()], cwd=folder, env=environment, stdout=log, stderr=log
+            )
         lines = (folder / f"{name}.log").read_text().splitlines()
         print(name, *[x for x in lines if "held" in x][-1:], flush=True)

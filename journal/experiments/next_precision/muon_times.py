@@ -45,7 +45,9 @@ if "errors" in sys.argv:
         for operands in Format.BF16, Format.INT8:
             _, found = orthogonalized(kernels.to_bf16(x), None, operands)
             error = np.linalg.norm(found - wanted) / np.linalg.norm(wanted)
-            print(f"power {power}, {operands.name}: {error:.1%}, top {np.linalg.norm(found, 2):.2f}")
+            print(
+                f"power {power}, {operands.name}: {error:.1%}, top {np.linalg.norm(found, 2):.2f}"
+            )
     sys.exit()
 SIDES = [("amx", Format.BF16, 128), ("amx", Format.INT8, 128), ("amx", Format.INT8, 320)]
 SIDES += [("avx512vnni", Format.INT8, 128), ("avx2", Format.BF16, 128), ("avx2", Format.INT8, 128)]
@@ -53,5 +55,5 @@ for shape in (640, 2560), (2560, 2560), (7168, 2560):
     matrix = kernels.to_bf16(random.standard_normal(shape, np.float32))
     sides = SIDES[:4] if shape[0] > 640 else SIDES
     runs = [[orthogonalized(matrix, *side)[0] for side in sides] for _ in range(3)]
-    for (isa, operands, height), times in zip(sides, zip(*runs)):
+    for (isa, operands, height), times in zip(sides, np.transpose(runs), strict=True):
         print(shape, isa, operands.name, f"tiles of {height}:", *np.round(times, 3), flush=True)

@@ -272,6 +272,13 @@ class Graph(Data, frozen=True, dict=True):
         )
 
     @cached_property
+    def frozen_matrices(self) -> tuple[ParameterInfo, ...]:
+        """The frozen weight of each layer, which a pass reads whole though it has no gradient."""
+        frozen = {info.name: info for info in self.parameters if not info.trainable}
+        names = (self.types[i].parameter for op, i in _weights(self.nodes) if not op.sparse)
+        return tuple(frozen[name] for name in names if name in frozen)
+
+    @cached_property
     def flops(self) -> int:
         """The operations in matrix products for one row of data, forward and backward."""
         total = sum(op.flops(node, types, kind) for op, node, types, kind in self._operations())

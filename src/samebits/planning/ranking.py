@@ -12,7 +12,7 @@ from samebits.layout.timing import Speeds
 from samebits.planning.costs import CostModel, leaf_seconds, least_traffic, slowdown
 from samebits.planning.steps import expected_step
 from samebits.spec import Spec
-from samebits.zero.buckets import dense_sizes
+from samebits.zero.buckets import dense_sizes, local_shape
 
 CORE_FLOPS = 1e11  # in float32
 SPEEDUP = {Format.FP32: 1, Format.BF16: 2, Format.INT8: 3}  # of a step, by its linear layers
@@ -53,7 +53,8 @@ def rough_seconds(
     width = max(math.prod(info.shape[1:]) for info in graph.parameters)
     seconds *= 1 + COST_OF_DOUBLING_TP * math.log2(tp) / width
     elements = sum(dense_sizes(graph, tp))
-    seconds += passes * (elements * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
+    read = elements + sum(math.prod(local_shape(info, tp)) for info in graph.frozen_matrices)
+    seconds += passes * (read * PASS_SECONDS_AN_ELEMENT + len(graph.uses) * PASS_SECONDS_A_USE)
     seconds += elements * MERGE_SECONDS_AN_ELEMENT * (layout.replicas > 1)
     if layout.replicas > 1 and layout.on_one_host:
         bus = max(0, elements - CACHED_ELEMENTS) * layout.size * BUS_SECONDS_AN_ELEMENT
