@@ -56,6 +56,16 @@ The geometric mean is 1.62, where the earlier prototype has 1.59. For `avx512vnn
 Attention's backward pass gains 1.21 times at 512 tokens, and 1.22, 1.15 and 1.34 at 2,048 with heads of 64, 80 and 128. At 8,192 it gains 1.45. About half of it is now outside its products.
 `amx` is now a whole build, so it rounds to bfloat16 with the processor's instruction. That made SwiGLU and the norm 1.2 to 1.3 times as fast.
 
+| Steps in `int8-full` on one crowded core, three turns | Gain in CPU time |
+|---|---|
+| one layer of `layers`, 2,048 classes, one row | 1.57, 1.19, 1.36 |
+| three layers of `medium`, 8,192 classes, four rows | 1.17, 1.12, 1.46 |
+| two layers of `gpt2`, 8,192 classes, two rows | 0.99, 1.04, 1.53 |
+
+The digests were equal. Nothing was timed against PyTorch, or on many cores.
+One comparison of steps on an AMD machine was cut short: 0.6.0 had 10.8 s once, and this kernel's commit 11.1 and 11.6.
+Here `avx512bf16` and `avx2` showed no loss in products or attention, in bfloat16 or int8. That should be timed again on Zen.
+
 ## Each choice by itself
 
 | Change | Its gain |

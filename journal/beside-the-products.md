@@ -9,7 +9,11 @@ It was packing. GCC inlines the packing of B into the driver, so `perf` gave the
 With 512 tokens in a pass, multiplying by that value takes only 0.55.
 
 A pass had so few tokens because the planner took its cost from the weights that have gradients. With LoRA those are a hundredth of the model, so more passes looked free, and it chose one row a pass.
-It now adds the frozen matrices. LORA_NUMBERS
+It now adds the frozen matrices. For the 1.1B model and rows of 512 it takes two rows a pass, for 0.4 GiB more on one rank.
+One layer's step then gained 1.06, 1.24, 0.97, 1.21, 1.03, 1.19, 0.97, 1.13 and 1.22 times, in nine turns on a crowded core. Three turns with four rows a pass showed no more.
+
+Choices for eight ranks moved too, and **those weren't timed.** With four rows it takes TP 8 for TP 4. With 32 it takes TP 1 and two rows a pass, in 17.2 GiB for 11.6. Rows of 2,048 kept their layouts.
+Integer sums always take one leaf a pass, so there only `train.leaf_rows` helps.
 
 | Other options | Result |
 |---|---|

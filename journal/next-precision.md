@@ -40,7 +40,17 @@ I feared that Newton-Schulz would blow the quantizing's noise up, as it does sma
 
 The largest singular value of the result was 1.14 to 1.20, against 1.09 to 1.20.
 
-LEARNING
+`muon_learning.py` trains on the bytes of Python's library, with passes in `int8-full` on both sides. These models are tiny, so this is not yet the test of a precision.
+
+| Held-out loss | Muon in bfloat16 | In int8 | |
+|---|--:|--:|--:|
+| 3 layers of 256, 800 steps, seed 0 | 1.2756 | 1.2717 | -0.3% |
+| seed 1 | 1.2672 | 1.2629 | -0.3% |
+| seed 2 | 1.2807 | 1.2933 | +1.0% |
+| 2 layers of 128, 10,000 steps, one seed | 1.2160 | 1.2296 | **+1.1%** |
+
+The three seeds' mean is +0.1%. The long run didn't blow up, but it missed the limit of 0.5%. It led by 1.6% at step 2,000, and trailed from step 7,000 on. Its training loss over the last 1,000 steps was 0.4% higher.
+The held-out set has only 8,192 tokens there, so this may be noise. If more seeds confirm it, try the last iteration in bfloat16.
 
 ## Attention's forward pass
 
