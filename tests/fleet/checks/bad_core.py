@@ -3,7 +3,8 @@
     python -m tests.fleet.checks.bad_core FILE ARGUMENTS...
 
 In FILE.errors it writes down each step that was open when it erred. While FILE has "unchecked",
-no turn of its pieces comes, as between two sweeps of a real job.
+no turn of its pieces comes, as between two sweeps of a real job. With "grossly", its errors
+are large enough to change a step.
 """
 
 import os
@@ -55,6 +56,9 @@ def plant(file):
     def errs_here(phase):
         return getattr(thread, "phase", None) == phase and errs(phase, process["step"])
 
+    def errs_grossly(phase):
+        return errs_here(phase) and "grossly" in illness_in(process["step"])
+
     def before(cls, method, action):
         original = getattr(cls, method)
 
@@ -87,6 +91,7 @@ def plant(file):
 
     for phase in "forward", "backward", "update", "redo", "rebuild":
         spoil(WRONG_KERNELS[phase], lambda phase=phase: errs_here(phase))
+        spoil(WRONG_KERNELS[phase], lambda phase=phase: errs_grossly(phase), grossly=True)
     _native.add_integers, optimizer.decide = add_integers, decide
     Rebuilder._go_forward, Schedule.choose = go_forward, choose
     before(RankGiver, "begin", lambda step, _: process.update(step=step))

@@ -130,7 +130,7 @@ def test_a_host_that_is_wrong_from_the_start_is_barred(fleet, errs):
 def test_a_wrong_joiner_voids_the_steps_since_it_came(fleet, errs):
     fleet.begin_on()
     fleet.clears(5)
-    fleet.add("bad", errs)
+    fleet.add("bad", f"{errs} grossly")
     fault = fleet.bars("bad")
     assert 5 <= fault.kept < fleet.errors_of("bad")[0]
     assert any(host.hostname == "bad" for host in fleet.entries(Members)[0].hosts)
@@ -186,9 +186,9 @@ def leaves_after_a_wrong_step(fleet, errs):
     fleet.clears(fleet.state.step)
     fleet.infect("bad", "unchecked")
     fleet.takes_steps(20)
-    fleet.infect("bad", f"unchecked {errs}")
+    fleet.infect("bad", f"unchecked {errs} grossly")
     fleet.wait(lambda: fleet.errors_of("bad"), "a wrong call")
-    fleet.wait(lambda: fleet.wrong_steps, "a wrong step")  # Rounding absorbs most flipped bits.
+    fleet.wait(lambda: fleet.wrong_steps, "a wrong step")
     fleet.kill("bad")
 
 

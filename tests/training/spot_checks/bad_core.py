@@ -25,8 +25,11 @@ KERNELS = {
 }
 
 
-def spoil(kernels, errs_now, stealthy=False):
-    """Flip the last bit of one value that a call of `kernels` writes, whenever it `errs_now()`."""
+def spoil(kernels, errs_now, stealthy=False, grossly=False):
+    """Flip the last bit of one value that a call of `kernels` writes, whenever it `errs_now()`.
+
+    `grossly`, it is the first bit of the mantissa, which no later rounding absorbs.
+    """
     rng, bind = random.Random(0), _native.bind
 
     def faulty_bind(name, arrays, integers, reals):
@@ -34,11 +37,12 @@ def spoil(kernels, errs_now, stealthy=False):
         if name not in kernels or not out.size:
             return call
         words = out.view(f"u{out.itemsize}")
+        bit = 1 << 8 * out.itemsize - 10 if grossly else 1
 
         def faulty():
             call()
             if errs_now():
-                words[tuple(0 if stealthy else rng.randrange(size) for size in words.shape)] ^= 1
+                words[tuple(0 if stealthy else rng.randrange(size) for size in words.shape)] ^= bit
 
         return faulty
 
