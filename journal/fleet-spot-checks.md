@@ -70,7 +70,8 @@ The seeded schedules in `tests/fleet/checks/schedules.py` hold the log against e
 - I then capped each host's turns by the step up to which its kinds are known. It is needed in principle, but mended none of the 11.
 - Their cause was that the leader merged only the kinds in present reports. When the only host with some kind went, that kind was forgotten, and a new leader let it lapse before it had heard the old hosts.
   It now keeps every kind that it has seen, and lets none lapse until those hosts have finished a leaf. No schedule of 400 fails.
-- Two of my first tests on real processes waited for a wrong owner that owned nothing, since the tiny model has only two large shards. A third found [a real bug](bugs/sound_heir_barred_for_a_wrong_owner.md).
+- Two of my first tests on real processes waited for a wrong owner that owned nothing, since the tiny model has only two large shards. Another waited 353 steps for a flipped last bit to change a step, which integer sums round away.
+  Two found real bugs: [a sound heir was barred](bugs/sound_heir_barred_for_a_wrong_owner.md), and [different sums were not logged](bugs/different_sums_left_earlier_steps_standing.md).
 
 ## What is left
 

@@ -4,7 +4,8 @@
 
 In FILE.errors it writes down each step that was open when it erred. While FILE has "unchecked",
 no turn of its pieces comes, as between two sweeps of a real job. With "grossly", its errors
-are large enough to change a step.
+are large enough to change a step. With "halts", it hangs before the commit of a step
+in which it has erred.
 """
 
 import os
@@ -89,6 +90,14 @@ def plant(file):
     def choose(schedule, step, real=Schedule.choose):
         return [] if "unchecked" in illness_in(step) else real(schedule, step)
 
+    def halt_once_decided(table):
+        step = table.decided.id.step if table.decided and table.commit else 0
+        if step and step > table.commit.step and "halts" in illness_in(step):
+            if str(step) not in Path(file).with_suffix(".errors").read_text().split():
+                return
+            Path(file).with_suffix(".halted").touch()
+            threading.Event().wait()
+
     for phase in "forward", "backward", "update", "redo", "rebuild":
         spoil(WRONG_KERNELS[phase], lambda phase=phase: errs_here(phase))
         spoil(WRONG_KERNELS[phase], lambda phase=phase: errs_grossly(phase), grossly=True)
@@ -99,6 +108,7 @@ def plant(file):
     before(RankGiver, "end", lambda _: setattr(thread, "phase", None))
     before(OwnerGiver, "enter", lambda phase: setattr(thread, "phase", phase))
     before(HostChecks, "_begin_round", lambda turn: process.update(step=turn))
+    before(HostChecks, "follow", halt_once_decided)
     before(Judging, "_redo", lambda *_: setattr(thread, "phase", "redo"))
 
 

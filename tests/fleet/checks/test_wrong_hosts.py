@@ -179,7 +179,7 @@ def test_an_heir_that_rebuilds_a_shard_wrongly_commits_nothing_wrong(fleet):
     fleet.check()
 
 
-def leaves_after_a_wrong_step(fleet, errs):
+def leaves_after_a_wrong_step(fleet, errs, halts=False):
     fleet.begin_on(sets=NO_FULL_SAVES)
     fleet.add("bad", sets=NO_FULL_SAVES)
     fleet.wait(lambda: "bad" in fleet.state.checks.since, "the joiner")
@@ -189,33 +189,35 @@ def leaves_after_a_wrong_step(fleet, errs):
     fleet.infect("bad", f"unchecked {errs} grossly")
     fleet.wait(lambda: fleet.errors_of("bad"), "a wrong call")
     fleet.wait(lambda: fleet.wrong_steps, "a wrong step")
+    if halts:
+        fleet.infect("bad", f"unchecked {errs} grossly halts")
+        fleet.wait(fleet.trap("bad.halted").exists, "a decision")
     fleet.kill("bad")
-
-
-def test_the_steps_of_a_host_that_leaves_after_a_wrong_pass_are_never_cleared(fleet):
-    leaves_after_a_wrong_step(fleet, "backward")
-    fleet.clears(fleet.state.step + 10)
-    fleet.end()
-    checks, first_wrong = fleet.state.checks, fleet.wrong_steps[0]
-    assert not any(map(checks.is_checked, [first_wrong, *fleet.errors_of("bad")]))
-    assert checks.marks()["bad"] < first_wrong
-
-
-def test_an_owner_that_leaves_after_a_wrong_update_has_it_redone_and_no_heir_is_barred(fleet):
-    leaves_after_a_wrong_step(fleet, "update")
     went = fleet.state.step
 
     def is_past_it():
         state = fleet.state
-        is_proven = not (state.rechecks.dispute or state.rechecks.suspicions)
-        return state.step > went + 3 and is_proven
+        unproven = [each for each in state.rechecks.suspicions or () if each.steps]
+        return state.checks.cleared > went + 3 and not (state.rechecks.dispute or unproven)
 
-    fleet.wait(is_past_it, "later steps")
+    fleet.wait(is_past_it, "later steps to be cleared")
     fleet.end()
+    assert not any(host.confirmed for host in fleet.state.checks.suspects)
+
+
+@pytest.mark.parametrize("errs", ["backward", "update"])
+def test_the_wrong_steps_of_a_host_that_has_left_are_redone_or_never_cleared(fleet, errs):
+    """They stay if no heir's sums or state show them, as after a full save."""
+    leaves_after_a_wrong_step(fleet, errs)
     checks = fleet.state.checks
-    assert not any(host.confirmed for host in checks.suspects)
-    if wrong := fleet.wrong_steps:  # An heir that begins from a full save sees nothing wrong.
-        assert not checks.faults and not checks.is_checked(wrong[0])
+    if wrong := fleet.wrong_steps:
+        assert not checks.faults and checks.marks()["bad"] < wrong[0]
+        assert not any(map(checks.is_checked, [wrong[0], *fleet.errors_of("bad")]))
+
+
+def test_an_heir_that_gets_other_sums_has_the_earlier_steps_rechecked(fleet):
+    leaves_after_a_wrong_step(fleet, "backward", halts=True)
+    assert fleet.state.checks.faults and not fleet.wrong_steps
 
 
 def test_two_hosts_stop_and_keep_no_doubtful_step(fleet):

@@ -12,6 +12,7 @@ from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
+from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.cluster.protocol.juries import Jury, Turns, machines_in
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
@@ -19,6 +20,7 @@ from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.cluster.protocol.tracker import History, Tracker
 from samebits.errors import Diverged, NonFinite, Refused
+from samebits.fleet.table.steps import DifferentSums
 from samebits.store.checkpoints.spares import Spares
 from samebits.store.log.earlier_tries import NO_DIGEST
 from samebits.store.log.entries import Checkpoint, Redone, Unproven
@@ -237,10 +239,14 @@ class Referee:
 
     def _leaf_with_two_results(self, tracker: Tracker) -> Dispute | None:
         """Neither result is committed, but the wrong one's host may have spoiled earlier steps."""
-        plan = tracker.plan
+        plan, state = tracker.plan, self._log.state
+        failure = tracker.table.failure if isinstance(tracker, FleetTracker) else None
+        if isinstance(failure, DifferentSums) and state.current:
+            redo = _redo_by(plan, state.step + 1, str(failure))
+            return replace(redo, doubted=tuple(sorted(state.current.workers)))
         for trouble in self._troubles_in(tracker):
             if trouble.kind == "kept leaf" and plan.kept_leaves:
-                redo = _redo_by(plan, self._log.state.step + 1, trouble.failure.text)
+                redo = _redo_by(plan, state.step + 1, trouble.failure.text)
                 doubted = tuple(sorted({*redo.hostnames, *plan.kept_leaves.hostnames}))
                 return replace(redo, doubted=doubted, authors=plan.kept_leaves.hostnames)
         return None

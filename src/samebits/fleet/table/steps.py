@@ -29,6 +29,10 @@ class UnvouchedState(Diverged):
     """The shards don't add up to the committed digest, and nothing says which is wrong."""
 
 
+class DifferentSums(Diverged):
+    """A step's total had two results. Any host that the log names may have made the wrong one."""
+
+
 def digest_of(shards: Sequence[Hashes]) -> str:
     return digest.finish(digest.add_encoded(each.digest for each in shards))
 
@@ -98,7 +102,7 @@ class Steps:
         """An heir adds a shard's total again, and must get what the decision was taken from."""
         for each, before in zip(summed, self._decided_from, strict=True):
             if _content(each) != before:
-                raise Diverged(
+                raise DifferentSums(
                     f"Two hosts got different sums for {self._shards[each.shard].info.name} in "
                     f"step {each.id.step}. Nothing of that step was committed."
                 )
