@@ -48,7 +48,7 @@ for _ in range(changes + 1):
     began = time.process_time()
     layout = choose_layout(spec, list(fleet.values()), settings.layout, resizing=True, **options)
     took = time.process_time() - began
-    step = _situation(spec, layout, HostShape(8, 8, gib << 30), rates).step_seconds
+    step = _situation(spec, layout, list(fleet.values()), rates).step_seconds
     share = spec.graph.flops * spec.graph.batch / 420e9 / 8 / len(fleet) / step
     now, before = segments(layout, list(fleet)), segments(last, order) if last else {}
     moved = sum(before.get(name, at) != at for name, at in now.items())

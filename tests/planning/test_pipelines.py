@@ -6,13 +6,16 @@ from hypothesis import strategies as st
 
 from samebits.config import LayoutWishes, Optimizer
 from samebits.errors import Refused
+from samebits.job import resolve
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
 from samebits.planning.costs import CostModel
+from samebits.planning.moves import Earlier
 from samebits.planning.overhead import HEADROOM
 from samebits.planning.plan import plan
 from samebits.planning.ranking import simulated_seconds
 from samebits.planning.slots import fitted, slot_limits
+from tests.jobs import ROOT
 from tests.planning.test_choose import ANYTHING, GIB, hosts_of
 from tests.training.harness import job_of, llama
 
@@ -116,6 +119,18 @@ def test_the_chosen_stages_are_as_fast_by_plan_as_those_that_a_user_would_ask_fo
         return simulated_seconds(CostModel(spec, layout), 2.4)
 
     assert seconds(None) <= seconds(8)
+
+
+@pytest.mark.slow
+def test_long_rows_get_one_replica_a_host_where_two_would_fit_but_be_slower():
+    long_rows = {"data.seq": 16384, "train.batch": 128}
+    job, _ = resolve(ROOT / "benchmarks" / "nine_billion.toml", long_rows)
+    spec, hosts = job.draft, [HostShape(32, 32, 64 * GIB)] * 64
+    layout = choose_layout(spec, hosts, ANYTHING)
+    assert (set(layout.ranks), set(layout.threads)) == ({16}, {2})
+    earlier = Earlier(layout, tuple(range(63)))
+    later = choose_layout(spec, hosts[1:], ANYTHING, resizing=True, earlier=earlier)
+    assert set(later.ranks) == {16}
 
 
 def test_a_stage_does_not_recompute_at_a_level_that_keeps_more_than_none():

@@ -2,15 +2,20 @@ import json
 import re
 from functools import partial
 
+import numpy as np
 import pytest
 
 import samebits
 from samebits import Refused
+from samebits.arithmetic.precision import PRECISIONS
 from samebits.cluster.events import Started
 from samebits.job import resolve
+from samebits.models.llama import Llama, LlamaConfig
+from samebits.planning.core_rates import usual_gflops
 from tests import jobs
 
 TARGET = jobs.ROOT / "benchmarks" / "target.toml"
+ROWS = dict.fromkeys(("inputs", "targets"), np.ones((8, 8), int)) | {"mask": np.ones((8, 8), bool)}
 
 
 def plan(batch=24, **arguments):
@@ -42,7 +47,7 @@ def test_a_batch_without_slack_pays_for_a_lost_host_and_the_suggested_ones_do_no
 def test_a_step_takes_the_longer_of_compute_and_link_when_a_replica_makes_one_pass(monkeypatch):
     monkeypatch.setattr("samebits.planning.steps.CORE_SECONDS_A_BYTE", 0)
     monkeypatch.setattr("samebits.zero.buckets.OWNER_ELEMENTS", 256)  # one bucket hides nothing
-    fast = plan(batch=8, rates={"link_gbit": 1e12, "jitter": 0}).now
+    fast = plan(batch=8, rates={"link_gbit": 1e12, "jitter": 0, "core_gflops": 60}).now
     slow = plan(batch=8, rates={"link_gbit": 1e-3}).now
     flops = jobs.small_job().graph.flops
     assert fast.step_seconds == pytest.approx(flops / 2 / 60e9)
@@ -234,7 +239,7 @@ def test_the_usual_rate_follows_the_precision_and_a_given_one_does_not():
 def test_the_command_takes_the_rate_of_the_precision():
     sets = "--set=train.precision=int8", "--set=layout.isa=avx2"
     shown = jobs.samebits("plan", TARGET, "--ranks", 16, "--memory", 99, *sets).stdout
-    assert "Projected from 75 GFLOP/s a core" in shown
+    assert "Projected from 70 GFLOP/s a core" in shown
 
 
 @pytest.mark.parametrize(("rates", "assumes"), [("60", True), ("60,30", False)])
@@ -286,3 +291,39 @@ def test_a_refusal_says_if_only_a_wish_is_in_the_way():
 def test_frozen_weights_are_stored_once():
     found = samebits.plan(jobs.small_job(lora__rank=1, train__steps=10), ranks=1)
     assert found.checkpoint_bytes < found.stored_bytes < 3 * found.checkpoint_bytes
+
+
+def test_a_remedy_stays_within_the_ranks_that_a_plan_can_have(monkeypatch):
+    for module in "plan", "remedies":
+        monkeypatch.setattr(f"samebits.planning.{module}.MOST_RANKS", 4)
+    planned = partial(samebits.plan, TARGET, hosts=2, cores=2, overrides=["train.batch=4"])
+    with pytest.raises(Refused, match=r"It fits with \d+ GiB a host") as refusal:
+        planned(memory=18)
+    assert planned(memory=int(re.search(r"with (\d+) GiB", str(refusal.value))[1]))
+
+
+def job_of_rows(data, **train):
+    model = Llama(LlamaConfig(dim=32, layers=4, heads=2, ffn=64, vocab=32))
+    return samebits.Job(model, data, samebits.Train(steps=2, batch=8, **train))
+
+
+@pytest.mark.parametrize("wish", [{"layout.stages": 2}, {"layout.tp": 2}])
+def test_a_feed_without_a_whole_model_on_any_host_is_refused_as_in_training(wish, tmp_path):
+    job = job_of_rows(samebits.Feed(print, ROWS), gradients="integer")
+    for call in partial(samebits.plan, job, memory=4), partial(samebits.train, job, tmp_path):
+        with pytest.raises(Refused, match="needs all the weights on one host"):
+            call(hosts=2, ranks=2, overrides=wish)
+
+
+def test_data_without_targets_is_refused_as_in_training(tmp_path):
+    job = job_of_rows(samebits.data.Arrays(**ROWS | {"mask": ~ROWS["mask"]}))
+    for call in partial(samebits.plan, job), partial(samebits.train, job, tmp_path):
+        with pytest.raises(Refused, match="has no targets"):
+            call(ranks=1)
+
+
+@pytest.mark.parametrize(("best", "least", "most"), [("amx", 268, 414), ("avx2", 50, 100)])
+def test_the_default_rate_is_that_of_the_machines_instruction_set(best, least, most, monkeypatch):
+    monkeypatch.setattr("samebits.arithmetic.kernels.instruction_sets", lambda: (best, "plain"))
+    assert least < usual_gflops("int8-full", None) < most
+    assert all(usual_gflops(precision, "plain") > 0 for precision in PRECISIONS)

@@ -39,8 +39,8 @@ from samebits.job.differences import require_the_runs_data
 from samebits.job.feeding import require_a_function, require_a_whole_model
 from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.job.inheriting import as_it_was_forked
-from samebits.job.padding import require_plain_rows
 from samebits.job.resuming import has_only_newer_rules, kept_flaws, require_same_model, resuming
+from samebits.job.startable import require_startable
 from samebits.models import Weights
 from samebits.models.trained.lineage import require_the_runs_tokenizer
 from samebits.planning.pipelines import check_stages
@@ -289,10 +289,8 @@ def job_for(
     _seal(job, log)
     log = RunLog(store)  # Hashing takes long, and another host may have begun the run.
     if log.state.start is None:
-        job.require_fit_for_a_new_run()
-        job.require_targets(evaluation=settings.eval)
+        require_startable(job, settings.eval)
         require_no_nan_from_infinities(job)
-        require_plain_rows(job)
         with job.other_batches.exported_ahead() if job.other_batches else nullcontext():
             if job.unchecked.model:
                 name, timeout = f"cluster/imports/{job.spec.hash}", settings.cluster.timeout

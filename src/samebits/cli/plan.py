@@ -12,6 +12,7 @@ from samebits.cli import options
 from samebits.planning.plan import USUAL_LINK_GBIT, Plan, Rates, Situation, plan
 
 _RATES = Rates()
+_ZONE_DOLLARS_A_GB = 0.02
 
 
 def _one_or_more(_: object, __: object, value: str | None) -> float | tuple[float, ...] | None:
@@ -27,6 +28,7 @@ def _one_or_more(_: object, __: object, value: str | None) -> float | tuple[floa
 @click.option("--ranks", type=options.COUNT, help="Processes in all. [default: one a core]")
 @click.option("--cores", type=options.COUNT, help="Of each host. [default: one a rank]")
 @click.option("--memory", type=float, help="GiB of each host. [default: what is free here]")
+@click.option("--zones", type=options.COUNT, default=1, help="That the hosts are spread over.")
 @options.tp
 @click.option(
     "--core-gflops",
@@ -91,6 +93,10 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     if hosts > 1 and not isinstance(each, tuple):
         yield "hosts", "taken to be equally fast; if they aren't, list each one's --core-gflops"
     yield "step", _speed(found.now)
+    if crossing := found.now.zone_bytes:
+        dollars = crossing / 1e9 * _ZONE_DOLLARS_A_GB * 3600 / found.now.step_seconds
+        price = f"${dollars:,.2f} an hour at ${_ZONE_DOLLARS_A_GB} a GB"
+        yield "between zones", f"{text.size(crossing)} each step: {price}"
     if muon := found.now.muon_seconds:
         yield "of which Muon", f"{muon:.3g} s, {muon / found.now.step_seconds:.1%}"
     for index, period in enumerate(found.now.ramp):

@@ -16,7 +16,7 @@ from samebits.planning.costs import CostModel
 from samebits.planning.known_sizes import recall_sizes, with_known_sizes
 from samebits.planning.moves import Earlier
 from samebits.planning.overhead import HEADROOM, usable_bytes, with_usual_memory
-from samebits.planning.pipelines import PipelineSearch, check_stages
+from samebits.planning.pipelines import best_pipeline, check_stages
 from samebits.planning.ranking import rough_seconds, simulated_seconds
 from samebits.planning.sampler import sampler_bytes
 from samebits.spec import Spec
@@ -177,7 +177,7 @@ def _fitting(
     tried: list[_Fit],
 ) -> Layout | None:
     """Adds what doesn't fit to `tried`. Unless they are wished for, stages are for a job that
-    would otherwise not fit, or only with TP across hosts or with hosts left out."""
+    would otherwise not fit, or only with TP across hosts, or more slowly with hosts left out."""
     found, misfits = None, len(tried)
     shapes = _shapes_for_stages(spec.graph, hosts, wishes, earlier)
     needs_stages = (wishes.stages or 1) > 1 or (shapes and _outgrows_hosts(spec, hosts))
@@ -193,12 +193,21 @@ def _fitting(
         )
         if is_plain or len(tried) == misfits or wishes.tp is not None:
             return found
-    for shape in shapes:
-        costs = PipelineSearch(spec, shape, hosts, wishes, earlier).best()
-        if (fit := _fit(costs, 0.0, hosts)).room >= 0:
-            return with_known_sizes(spec.graph, fit.layout)
+    if not shapes:
+        return found
+    costs = best_pipeline(spec, shapes, hosts, wishes, earlier)
+    if (fit := _fit(costs, 0.0, hosts)).room < 0:
         tried.append(fit)
-    return found
+        return found
+    if found and _beats_stages(CostModel(spec, found), costs, wishes.link_gbit):
+        return found
+    return with_known_sizes(spec.graph, fit.layout)
+
+
+def _beats_stages(whole: CostModel, staged: CostModel, link_gbit: float | None) -> bool:
+    """TP across hosts never does: it waits for the network's latency, which isn't simulated."""
+    is_local = all(map(whole.layout.groups_fit_on, whole.hosts))
+    return is_local and simulated_seconds(whole, link_gbit) < simulated_seconds(staged, link_gbit)
 
 
 def _outgrows_hosts(spec: Spec, hosts: Sequence[HostShape]) -> bool:
@@ -211,10 +220,10 @@ def _outgrows_hosts(spec: Spec, hosts: Sequence[HostShape]) -> bool:
 def _shapes_for_stages(
     graph: Graph, hosts: Sequence[HostShape], wishes: LayoutWishes, earlier: Earlier | None
 ) -> list[Layout]:
-    """The ranks, threads and TP degrees to try, in order.
+    """The ranks, threads and TP degrees to try, the preferred one first.
 
     A larger degree gives a host fewer accumulators, and a leaf a shorter time in a stage.
-    The last resort is one replica a host, with more threads. A job that came to that stays with it.
+    One replica a host, with more threads, takes least memory. A job that has that prefers it.
     """
     shapes = []
     for tp in graph.degrees if wishes.tp is None else (wishes.tp,):

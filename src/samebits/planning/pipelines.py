@@ -22,7 +22,7 @@ from samebits.planning.moves import Earlier, Moves
 from samebits.planning.overhead import usable_bytes, with_usual_memory
 from samebits.planning.ranking import simulated_seconds
 from samebits.planning.segment_costs import SegmentCosts
-from samebits.planning.slots import fitted
+from samebits.planning.slots import fitted, slot_limits
 from samebits.spec import Spec
 from samebits.text import count
 
@@ -33,6 +33,9 @@ MEMORY_STEP = 1.25  # the ratio between two classes of hosts
 SMALLEST_ZONE = 0.4  # that gets a stage of its own, as a part of a usual stage's hosts
 NEARBY = 2  # A running job first tries up to so many stages more or fewer, and half as many.
 ESTIMATES_ERROR = 1.06  # At a job's start, a simulated step picks among divisions this close.
+GAIN_OF_A_SHAPE = (
+    1.1  # what other ranks and threads must promise, so that a job doesn't go to and fro
+)
 
 
 def check_stages(graph: Graph, stages: int | None, hosts: int | None = None) -> None:
@@ -55,6 +58,37 @@ def check_stages(graph: Graph, stages: int | None, hosts: int | None = None) -> 
             f"and the job has {hosts}. Start more hosts, with cluster.min_hosts = {stages} if they "
             "join one by one, or leave layout.stages out."
         )
+
+
+def best_pipeline(
+    spec: Spec,
+    shapes: Sequence[Layout],
+    hosts: Sequence[HostShape],
+    wishes: LayoutWishes,
+    earlier: Earlier | None,
+) -> CostModel:
+    """Of the fastest layout that was found to fit, or else of the one that came nearest.
+
+    The first of the `shapes` is preferred. Others can gain only where memory slows it down, and
+    their sizes take seconds to work out, so a rough estimate must speak for them first.
+    """
+    searches = (PipelineSearch(spec, shape, hosts, wishes, earlier) for shape in shapes)
+    best = next(searches).best()
+    while (best.lacking or _is_short_of_memory(best.costs)) and (search := next(searches, None)):
+        goal = math.inf if best.lacking else best.seconds / GAIN_OF_A_SHAPE
+        if best.lacking or search.may_beat(goal):
+            other = search.best()
+            if (other.lacking, other.seconds) < (best.lacking, goal):
+                best = other
+    return best.costs
+
+
+def _is_short_of_memory(costs: CostModel) -> bool:
+    replicas = [len(stage.ranks) // costs.layout.tp for stage in costs.stages]
+    return any(
+        stage.recompute or stage.slots < slot_limits(costs.spec, replicas[stage.number :])[0]
+        for stage in costs.stages
+    )
 
 
 def _unevenness(division: Division) -> int:
@@ -89,8 +123,16 @@ class PipelineSearch:
         self._counts = [wishes.stages] if wishes.stages else range(2, most + 1)
         self._fitted: dict[Division, _Fitted] = {}
 
-    def best(self) -> CostModel:
-        """Of the fastest layout that was found to fit, or else of the one that came nearest."""
+    def may_beat(self, seconds: float) -> bool:
+        """By rough sizes alone. A running job looks only near its present division."""
+        divisions = self._divisions(self._offered, self._counts)
+        if kept := self._moves.survivors:
+            even = self._with_joiners(kept, _unevenness)
+            near = self._divisions(self._offered, self._counts_near(len(even.groups)))
+            divisions = chain([even] * all(even.groups), near)
+        return any(self._seconds(division) < seconds for division in divisions)
+
+    def best(self) -> _Fitted:
         if kept := self._moves.survivors:
             # Rough sizes can send a joiner past a stage that lost a host, so both ways are fitted.
             even = self._with_joiners(kept, _unevenness)
@@ -98,15 +140,15 @@ class PipelineSearch:
                 self._fit(even)
             self._try_near(self._with_joiners(kept, self._estimator.seconds))
             if self._least_seconds() < math.inf:
-                return self._ranked()[0].costs
+                return self._ranked()[0]
         self._try(self._divisions(self._offered, self._counts), ESTIMATES_ERROR)
         if self._least_seconds() == math.inf:  # The most stages take the least memory.
             self._try(self._divisions(self._offered, self._counts[-1:]))
         limit = self._least_seconds() * ESTIMATES_ERROR
-        close = [x.costs for x in self._ranked() if not x.lacking and x.seconds <= limit]
+        close = [x for x in self._ranked() if not x.lacking and x.seconds <= limit]
         if len(close) > 1 and len({host.zone for host in self._hosts}) == 1:
-            return min(close, key=lambda costs: simulated_seconds(costs, self._wishes.link_gbit))
-        return self._ranked()[0].costs
+            return min(close, key=lambda x: simulated_seconds(x.costs, self._wishes.link_gbit))
+        return self._ranked()[0]
 
     def _ranked(self) -> list[_Fitted]:
         return sorted(self._fitted.values(), key=lambda each: each[:2])
@@ -116,6 +158,9 @@ class PipelineSearch:
 
     def _least_seconds(self) -> float:
         return min((x.seconds for x in self._fitted.values() if not x.lacking), default=math.inf)
+
+    def _counts_near(self, stages: int) -> list[int]:
+        return [x for x in self._counts if abs(x - stages) <= NEARBY or x == stages // 2]
 
     def _try_near(self, kept: Division) -> None:
         stages, working = len(kept.groups), list(chain(*kept.groups))
@@ -128,7 +173,7 @@ class PipelineSearch:
                     break
                 self._fit(balanced)
             others += map(self._estimator.cut, (kept.groups, balanced.groups))
-        counts = [x for x in self._counts if abs(x - stages) <= NEARBY or x == stages // 2]
+        counts = self._counts_near(stages)
         others += self._divisions(working, counts)
         if idle := sorted(set(self._offered) - set(working)):
             others += self._divisions(working + idle, counts)

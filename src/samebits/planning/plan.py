@@ -13,14 +13,14 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from samebits import config
-from samebits.arithmetic import kernels
 from samebits.config import Count, Decay, LayoutWishes, Overrides, Positive, Section, Settings
 from samebits.errors import NoMemory, Refused
 from samebits.job import Job, resolve
+from samebits.job.startable import require_startable
 from samebits.layout.layout import HostShape, Layout
 from samebits.layout.stages import Stage
 from samebits.layout.timing import Speeds
-from samebits.planning.choose import choose_layout
+from samebits.planning.core_rates import usual_gflops
 from samebits.planning.costs import (
     LOGGED_BYTES,
     CostModel,
@@ -30,8 +30,10 @@ from samebits.planning.costs import (
     slowdown,
 )
 from samebits.planning.moves import Earlier
-from samebits.planning.remedies import MOST_HOSTS, remedy
+from samebits.planning.placing import place
+from samebits.planning.remedies import MOST_HOSTS, MOST_RANKS, remedy
 from samebits.planning.steps import expected_step
+from samebits.planning.zones import zone_bytes
 from samebits.spec import Spec
 from samebits.store.checkpoints.chains import (
     LONG_CHAIN,
@@ -52,10 +54,6 @@ from samebits.system import machine
 
 PREEMPTIONS_A_DAY = (1, 10)
 USUAL_LINK_GBIT = 10.0
-# A core's GFLOP/s in training, in the ratios of docs/benchmarks.md.
-_GFLOPS = {"fp32": 60.0, "bf16": 60.0, "int8": 75.0, "int8-full": 80.0}
-_GFLOPS_WITH_BF16_INSTRUCTIONS = {"fp32": 60.0, "bf16": 100.0, "int8": 125.0, "int8-full": 140.0}
-_MOST_RANKS = 16_384
 _MANY_HOSTS = 8
 _FIRST_STEP = 3  # times a calm one, at most: it measures quanta, and fills any stages
 _DAY = 86_400
@@ -80,11 +78,12 @@ class _Hosts(Section, frozen=True):
     ranks: Count | None
     cores: Count | None
     memory: Positive | None
+    zones: Count
 
     def shapes(self) -> list[HostShape]:
         ranks = self.ranks or self.hosts * (self.cores or machine.core_count())
-        if ranks > _MOST_RANKS:
-            raise Refused(f"A plan can have up to {_MOST_RANKS} ranks, not {ranks}.")
+        if ranks > MOST_RANKS:
+            raise Refused(f"A plan can have up to {MOST_RANKS} ranks, not {ranks}.")
         each, left_over = divmod(ranks, self.hosts)
         if left_over:
             raise Refused(
@@ -92,7 +91,8 @@ class _Hosts(Section, frozen=True):
                 f"Try {(each + 1) * self.hosts}."
             )
         memory = machine.available_memory() if self.memory is None else int(self.memory * 2**30)
-        return [HostShape(each, self.cores or each, memory)] * self.hosts
+        zones = (str(host % self.zones) * (self.zones > 1) for host in range(self.hosts))
+        return [HostShape(each, self.cores or each, memory, zone=zone) for zone in zones]
 
 
 class RampPeriod(Struct, frozen=True):
@@ -127,6 +127,7 @@ class Situation(Struct, frozen=True):
     muon_seconds: float  # a part of the step's
     ramp: tuple[RampPeriod, ...]
     stages: tuple[StageNeeds, ...] = ()
+    zone_bytes: int = 0  # that all hosts together send to other zones in a step
 
 
 class Saving(Struct, frozen=True):
@@ -179,6 +180,7 @@ def plan(
     ranks: int | None = None,
     cores: int | None = None,
     memory: float | None = None,
+    zones: int = 1,
     tp: int | None = None,
     rates: Rates | Mapping[str, float] | None = None,
     overrides: Overrides = (),
@@ -187,11 +189,11 @@ def plan(
     """Plan `job`, a Job or a config file, on `ranks` processes in all, over equal `hosts`.
 
     Each host has `cores` cores, by default one a rank, and `memory` GiB, by default what this
-    machine has free. A job that can't fit is refused, as it would be at its start.
+    machine has free. They are spread evenly over `zones`. A job is refused as at its start.
     A `link_gbit` rate stands for `layout.link_gbit`, so it bears on the layout too.
     The time kept is predicted for so many `preemptions` a day, or else for 1 and for 10.
     """
-    shapes = config.convert(_Hosts(hosts, ranks, cores, memory), _Hosts).shapes()
+    shapes = config.convert(_Hosts(hosts, ranks, cores, memory, zones), _Hosts).shapes()
     rates = config.convert(rates or {}, Rates, "rates")
     if preemptions is not None and not (isinstance(preemptions, int) and preemptions > 0):
         raise Refused(f"preemptions is {preemptions!r}. Give a whole number a day, of at least 1.")
@@ -205,21 +207,20 @@ def plan(
     link = rates.link_gbit or wishes.link_gbit
     wishes = config.convert(replace(wishes, link_gbit=link), LayoutWishes, "layout")
     spec = job.draft
-    has_bf16 = (wishes.isa or kernels.instruction_sets()[0]) == "avx512bf16"
-    usual = _GFLOPS_WITH_BF16_INSTRUCTIONS if has_bf16 else _GFLOPS
-    gflops = rates.core_gflops or usual[spec.train.precision]
+    require_startable(job, settings.eval)
+    gflops = rates.core_gflops or usual_gflops(spec.train.precision, wishes.isa)
     rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
     try:
-        layout = choose_layout(spec, shapes, wishes)
+        layout = place(job, spec, shapes, wishes)
     except NoMemory as refusal:
-        raise NoMemory(f"{refusal} {remedy(spec, shapes, wishes)}") from None
-    now = _situation(spec, layout, shapes[0], rates)
+        raise NoMemory(f"{refusal} {remedy(job, shapes, wishes)}") from None
+    now = _situation(spec, layout, shapes, rates)
     after_loss: Situation | str | None = None
     if hosts > 1:
         try:
             earlier = Earlier(layout, tuple(range(hosts - 1)))
-            smaller = choose_layout(spec, shapes[:-1], wishes, resizing=True, earlier=earlier)
-            after_loss = _situation(spec, smaller, shapes[0], rates)
+            smaller = place(job, spec, shapes[:-1], wishes, resizing=True, earlier=earlier)
+            after_loss = _situation(spec, smaller, shapes[:-1], rates)
         except Refused as refusal:
             after_loss = str(refusal)
     counts = (preemptions,) if preemptions else PREEMPTIONS_A_DAY
@@ -259,8 +260,8 @@ def _advice(spec: Spec, hosts: int) -> str | None:
     return None
 
 
-def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Situation:
-    costs = CostModel(spec, layout)
+def _situation(spec: Spec, layout: Layout, shapes: list[HostShape], rates: Rates) -> Situation:
+    costs, host = CostModel(spec, layout), shapes[0]
     replicas = _fewest_replicas(layout)
     busiest = -(-spec.graph.leaves // replicas)
     if not layout.stages:
@@ -287,6 +288,7 @@ def _situation(spec: Spec, layout: Layout, host: HostShape, rates: Rates) -> Sit
         *step(spec.graph.leaves),
         tuple(RampPeriod(last, rows, seconds[spec.leaves(last)]) for last, rows in spec.train.ramp),
         tuple(_stage_needs(costs, stage) for stage in costs.stages) if layout.stages else (),
+        zone_bytes(costs, [each.zone for each in shapes]),
     )
 
 

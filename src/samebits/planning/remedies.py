@@ -10,29 +10,33 @@ from msgspec.structs import replace
 
 from samebits.config import LayoutWishes
 from samebits.errors import Refused
+from samebits.job import Job
 from samebits.layout.layout import HostShape, Layout
-from samebits.planning.choose import choose_layout, unwished
-from samebits.spec import Spec
+from samebits.planning.choose import unwished
+from samebits.planning.placing import place
 
 MOST_HOSTS = 1024
+MOST_RANKS = 16_384
 _MOST_GIB = 1 << 16
 
 
-def remedy(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes) -> str:
-    """A sentence that names a layout which fits. The `hosts` are equal."""
+def remedy(job: Job, hosts: Sequence[HostShape], wishes: LayoutWishes) -> str:
+    """A sentence that names a layout which `plan` accepts. The `hosts` are equal."""
     free, count, gib = unwished(wishes), len(hosts), hosts[0].memory / 2**30
 
     @cache
     def fitting(count: int, gib: float) -> Layout | None:
+        host = replace(hosts[0], memory=int(gib * 2**30))
         with suppress(Refused):
-            return choose_layout(spec, [replace(hosts[0], memory=int(gib * 2**30))] * count, free)
+            return place(job, job.draft, [host] * count, free)
         return None
 
     left = "[layout] left to samebits"
     if free != wishes and (layout := fitting(count, gib)):
         return f"It fits with {left}, as {layout.describe()}."
     also = f" and {left}" * (free != wishes)
-    more = _least(lambda more: bool(fitting(more, gib)), count, MOST_HOSTS)
+    most = min(MOST_HOSTS, MOST_RANKS // hosts[0].ranks)
+    more = _least(lambda more: bool(fitting(more, gib)), count, most)
     if layout := fitting(more, gib):
         return f"It fits with {more} such hosts{also}, as {layout.describe()}."
     more = _least(lambda more: bool(fitting(count, more)), math.floor(gib), _MOST_GIB)

@@ -12,15 +12,14 @@ from samebits.cluster.protocol.context import Resize
 from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.plans import Peer
 from samebits.config import Settings
-from samebits.errors import NoMemory, SamebitsError
+from samebits.errors import SamebitsError
 from samebits.fleet import choice
 from samebits.fleet.shape import Shape
 from samebits.job import Job
 from samebits.job.amended import Change, change_for, needs_change
-from samebits.job.feeding import NO_WHOLE_MODEL, require_a_whole_model
 from samebits.layout.layout import Layout
-from samebits.planning.choose import choose_layout
 from samebits.planning.moves import RECENT_CHANGES, Earlier, until_next_change
+from samebits.planning.placing import place
 from samebits.spec import Spec
 from samebits.store import Store
 from samebits.store.log.entries import Amended
@@ -74,15 +73,7 @@ class Planner:
             seconds = until_next_change([*self.starts], time.monotonic()) if resize.may_move else 0
             earlier = Earlier(msgspec.convert(resize.layout, Layout), resize.places, seconds)
         shapes = host_shapes(hosts)
-        layout = choose_layout(spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
-        is_split = not any(map(layout.holds_whole_model, range(len(hosts))))
-        if resize and self._job.feeder and is_split:
-            # A running job goes on with whichever hosts are left, and a feed needs a whole model.
-            wishes = msgspec.structs.replace(wishes, tp=1)
-            layout = choose_layout(spec, shapes, wishes, resizing=True)
-            if not any(map(layout.holds_whole_model, range(len(hosts)))):
-                raise NoMemory(NO_WHOLE_MODEL)
-        require_a_whole_model(self._job, map(layout.holds_whole_model, range(len(hosts))))
+        layout = place(self._job, spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
         return msgspec.to_builtins(layout), layout.ranks
 
     def serves(self, hosts: Sequence[Peer], has_checkpoint: bool) -> bool:
