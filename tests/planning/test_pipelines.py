@@ -122,6 +122,16 @@ def test_the_chosen_stages_are_as_fast_by_plan_as_those_that_a_user_would_ask_fo
 
 
 @pytest.mark.slow
+def test_a_host_that_stages_would_leave_out_too_is_no_reason_for_slower_stages():
+    model = llama(seq=2048, layers=4, dim=1024, heads=8, kv_heads=8, head_dim=128, ffn=4096)
+    spec = job_of(*model, gradients="integer", batch=3).spec
+    roomy = choose_layout(spec, hosts_of(8, 8, 8, memory=64 * GIB), LayoutWishes(tp=8))
+    hosts = hosts_of(8, 8, 8, 1, memory=int(1.1 * CostModel(spec, roomy).memory(0).total))
+    layout = choose_layout(spec, hosts, ANYTHING)
+    assert (layout.ranks, layout.stages) == ((8, 8, 8, 0), ())
+
+
+@pytest.mark.slow
 def test_long_rows_get_one_replica_a_host_where_two_would_fit_but_be_slower():
     long_rows = {"data.seq": 16384, "train.batch": 128}
     job, _ = resolve(ROOT / "benchmarks" / "nine_billion.toml", long_rows)
