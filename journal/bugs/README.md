@@ -1224,6 +1224,7 @@ A script sorted the files by the words in their names, and else by their tests' 
 - [New refusals kept scripts from resuming their runs of 0.5.0](new_refusals_stop_scripts_of_0_5_0.md)
 - [A TensorBoard writer that stayed open dropped its steps after another's rewind](open_tensorboard_writer_never_writes_again.md)
 - [A host that woke from a pause erased TensorBoard's curves](paused_host_erases_tensorboard_curves.md)
+- [`plan` accepted what `train` refused, and refused its own remedy](plan_and_train_refuse_different_jobs.md)
 - [`plan` counted memory for its own process's instruction set](plan_counts_memory_for_its_own_instruction_set.md)
 - [A fresh feeder read other bytes of the script's file](restarted_feeder_reads_other_prompts.md)
 - [SIGTERM in a stage's last step was swallowed](sigterm_in_the_last_step_of_a_stage_is_swallowed.md)
