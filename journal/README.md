@@ -111,6 +111,8 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [What a host loses outside the passes](outside-the-passes.md)
 - [Keeping the stages through a change of hosts](resizing-stages.md)
 - [Zones](zones.md)
+- [Choosing a pipeline's shape by time](choosing-by-time.md)
+- [A core's rate in `plan`](core-rates.md)
 - [Recomputing only what is cheap](selective-recomputation.md)
 - [Balancing stages and their chains](balancing-stages.md)
 
