@@ -1,6 +1,7 @@
 """Losses and slow stores cost a bounded number of steps, and no job restarts for ever."""
 
 from collections import Counter
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -181,3 +182,25 @@ def test_a_leader_makes_way_if_only_its_own_path_to_the_store_is_slow(slow):
     world.delays.update({host.name: 2 for host in (world.hosts if slow == "all" else [first])})
     world.run(4 * TIMEOUT)
     assert (world.leader is first) == (first.name in last_hosts(world)) == (slow == "all")
+
+
+def test_an_outage_is_not_charged_to_a_leader_whose_last_write_was_slow():
+    world = with_sums(World(steps=ENDLESS, cluster=Cluster(min_hosts=2)))
+    world.delays = Counter()
+    for _ in range(4):
+        FarHost(world, expected=4)
+    world.run(5)
+    first = world.leader
+    world.delays[first.name] = 2
+    world.run(5)
+    back_at = world.now + 8 * TIMEOUT
+    for host in world.hosts:
+        host._perform = partial(hanging, world, back_at, host._perform)
+    world.run(7 * TIMEOUT)
+    world.delays.clear()
+    world.run(3 * TIMEOUT)
+    assert world.leader is first and len(world.promises.generations) == 1
+
+
+def hanging(world, until, call, request):
+    world.at(max(world.now, until), call, request)

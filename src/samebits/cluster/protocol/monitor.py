@@ -291,7 +291,9 @@ class GenerationMonitor:
         tracker, policy, now = self.tracker, self._policy, self._context.now
         is_held_up = any(activity.held_up for activity in tracker.activities.values())
         late = tracker.late_writers(now) if is_held_up else []
-        if is_held_up and tracker.wrote_slowly(self._context.name):
+        pongs = (member.pong for member in self._membership.members.values())
+        is_outage = self._context.lacks_store and not any(pong.reaches_store for pong in pongs)
+        if is_held_up and not is_outage and tracker.wrote_slowly(self._context.name):
             late.append(self._context.name)
         slow = self._uploaders.find(late, now)
         names = [name for name in slow if name not in policy.quarantine]
