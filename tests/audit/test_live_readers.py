@@ -8,7 +8,7 @@ import pytest
 
 import samebits
 from samebits.audit import recomputing
-from samebits.store.checkpoints import contents
+from samebits.store.checkpoints import contents, shards
 from samebits.store.log.entries import Rewound, Steps
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Fault
@@ -58,7 +58,7 @@ def live(request, config, tmp_path):
 
 @pytest.mark.parametrize("moment", ["read_manifest", "read_located"])
 def test_export_moves_on_to_the_next_checkpoint(live, monkeypatch, tmp_path, moment):
-    live.overtake(monkeypatch, contents, moment)
+    live.overtake(monkeypatch, contents if moment == "read_manifest" else shards, moment)
     assert samebits.export(live.url, tmp_path / "a").step == 24
     samebits.train_reference(live.config, tmp_path / "calm", until=24)
     samebits.export(tmp_path / "calm", tmp_path / "b")
@@ -67,7 +67,7 @@ def test_export_moves_on_to_the_next_checkpoint(live, monkeypatch, tmp_path, mom
 
 
 def test_a_step_that_was_asked_for_and_has_gone_is_no_damage(live, monkeypatch, tmp_path):
-    live.overtake(monkeypatch, contents, "read_located")
+    live.overtake(monkeypatch, shards, "read_located")
     with pytest.raises(samebits.Refused, match=r"no checkpoint of step 12.*16, 20, 24"):
         samebits.export(live.url, tmp_path / "a", step=12)
 

@@ -17,7 +17,7 @@ from tests.store.writer import Writer
 @pytest.mark.slow
 def test_status_shows_progress_and_each_recovery(run):
     log = RunLog.open(run)
-    hosts = Host("ada", 2, "10.0.0.1:7"), Host("bo\x1b[2J", 1)
+    hosts = Host("ada", 2, "10.0.0.1:7"), Host("bo\x1b[2J", 1, "10.0.0.2:7")
     layout = {"ranks": [2, 1], "tp": 1, "threads": [1, 1], "micro_batch": 2}
     log.append(Generation(2, "ada", hosts, log.checkpoint(8), layout, "rank 3 was killed"))
     found = samebits.status(run)

@@ -1,6 +1,7 @@
 """A user's commands and signals, on a fleet of real processes."""
 
 import signal
+import sys
 
 import pytest
 
@@ -39,7 +40,7 @@ def test_readers_know_the_hosts_that_came_and_went(run):
     assert [host.name for host in status.current.hosts] == names
     assert [speed.name for speed in status.speeds] == names and len(status.compute) == 2
     assert status.condition == "training" and 0 < status.shares["kept"] < 1
-    shown = run.adopt(["samebits", "status", run.url]).ends_with(0)
+    shown = run.adopt([sys.executable, "-m", "samebits", "status", run.url]).ends_with(0)
     assert "2 ranks on 2 hosts" in shown and names[1] in shown and f"{lost_name}," not in shown
 
     run.stop()
