@@ -156,6 +156,7 @@ def logged(step):
     return samebits.committed_steps("run")[step - 1].eval_loss
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("change", [B, {"optimizer.lr": 0.01}])
 def test_a_restart_with_other_held_out_files_is_measured_on_them_from_then_on(change):
     train(A | {"data.held_out": "old/test.npy"}, 2)

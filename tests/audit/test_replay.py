@@ -128,6 +128,7 @@ def test_a_script_does_not_get_our_arguments(tmp_path, monkeypatch):
     assert sys.argv == ["samebits", "replay", "run"]
 
 
+@pytest.mark.slow
 def test_a_mask_that_moved_is_asked_for_by_its_own_option(tmp_path):
     np.save(tmp_path / "tokens.npy", np.arange(3000) % 50)
     np.save(tmp_path / "mask.npy", np.arange(3000) % 3 > 0)

@@ -38,6 +38,7 @@ def test_a_program_keeps_the_warnings_that_it_handles_itself(run):
     assert run.goes_on().generation == 1 and script.poll() is None
 
 
+@pytest.mark.slow
 def test_a_clouds_notice_loses_no_step_and_keeps_the_host_away(run, service):  # noqa: F811
     option = f"--notices=aws={service.url}"
     doomed, _ = run.join(1, "--min-hosts=1", option), run.join(1, "--min-hosts=1")

@@ -173,6 +173,7 @@ def test_nothing_is_kept_of_a_refused_corpus(tmp_path, corpus, upload):
     assert store.list("hashes") == []
 
 
+@pytest.mark.slow
 def test_a_changed_cut_or_deleted_object_is_refused(tmp_path, upload, monkeypatch):
     monkeypatch.setattr("samebits.data.bucket._OUTAGE", 4)
     TOKENS[:100_000].tofile(tmp_path / "t.bin")
@@ -227,6 +228,7 @@ def test_an_outage_in_mid_run_costs_only_time(tmp_path, monkeypatch):
         job.data.read(np.array([200_000]))
 
 
+@pytest.mark.slow
 def test_a_wrong_name_or_key_is_refused(upload, monkeypatch):
     url = upload()
     with pytest.raises(Refused, match=f"No file matches {url}/t"):
@@ -240,6 +242,7 @@ def test_a_wrong_name_or_key_is_refused(upload, monkeypatch):
         Tokens(f"{url}/t.npy", seq=8, vocab=256)
 
 
+@pytest.mark.slow
 def test_a_run_trains_resumes_evaluates_and_replays_from_a_bucket(tmp_path, upload):
     np.save(tmp_path / "a.npy", TOKENS)
     np.save(tmp_path / "b.npy", 255 - TOKENS[:999])
@@ -283,6 +286,7 @@ def test_patterns_match_in_a_bucket_as_on_a_disk(upload, tmp_path):
         assert there == here, pattern
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("first", ["disk", "bucket"])
 def test_a_fork_knows_a_copy_in_or_from_a_bucket(tmp_path, upload, first):
     def job(folder, seq):

@@ -167,6 +167,7 @@ def test_chats_are_scored_as_if_prepared_one_to_a_row(documents):
         assert model.evaluate("c.jsonl", field="messages", seq=7).tokens == prepared.tokens
 
 
+@pytest.mark.slow
 def test_a_restart_with_another_tokenizer_needs_an_amendment():
     tokenizers.byte_level(Path("first"))
     shutil.copytree("first", "copy")

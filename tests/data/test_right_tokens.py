@@ -107,6 +107,7 @@ ENCODINGS = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("encode", ENCODINGS)
 def test_messages_give_the_same_tokens_however_they_were_encoded(chat, encode):
     wanted = chat({"m": ASKED + ANSWERED}, field="m")
@@ -132,6 +133,7 @@ def test_a_tools_result_is_kept_whole(chat, result):
     assert f"tool: {json.dumps(result)}<end>" in text
 
 
+@pytest.mark.slow
 def test_a_text_part_that_says_more_than_its_text_is_refused(chat):
     part = {"type": "text", "text": "Which?", "annotations": []}
     assert (

@@ -111,6 +111,7 @@ def json_field(name):
     return needs.module("pyarrow").field(name, "string", metadata=keys)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["t.parquet", "t.arrow"])
 def test_values_of_the_json_type_are_decoded(tmp_path, name):
     arrow = needs.module("pyarrow")

@@ -60,12 +60,14 @@ def each_instruction_set(request):
     kernels.configure()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", JOBS)
 def test_a_stored_spec_gives_its_stored_steps(name, each_instruction_set):
     reference = Reference(Job.stored(stored_spec(name), JOBS[name]().data))
     assert [line(reference.step()) for _ in range(STEPS)] == stored_lines(name)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", JOBS)
 def test_the_same_code_still_traces_to_the_stored_spec_and_trains_equally(name, tmp_path):
     job, stored = by_the_first_rules(JOBS[name]()), stored_spec(name)
@@ -118,6 +120,7 @@ def test_the_stored_specs_cover_every_operation_and_rule():
     }
 
 
+@pytest.mark.slow
 def test_the_stored_run_opens_replays_and_resumes(tmp_path):
     run = shutil.copytree(HERE / "run1", tmp_path / "run")
     job = JOBS["llama-bf16"]()

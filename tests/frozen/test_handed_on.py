@@ -8,7 +8,7 @@ from tests.frozen.handed_on import STORED
 
 
 def test_the_adapter_has_the_length_of_its_rows():
-    assert lineage.of_folder(STORED / "adapter") == {"context_length": 8}
+    assert lineage.of_folder(STORED / "adapter", "adapter") == {"context_length": 8}
 
 
 def test_the_run_generates_as_its_lost_base_did(tmp_path):

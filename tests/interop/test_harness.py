@@ -94,6 +94,7 @@ def test_every_answer_and_score_is_that_of_transformers(folder, length, options)
         assert 0 < ours["results"]["last_word"]["acc,none"] < 1
 
 
+@pytest.mark.slow
 def test_the_command_names_the_checkpoint_in_its_results(folder, tmp_path):
     line = [sys.executable, "-m", "samebits.harness", "--model", "samebits", "--output_path", "out"]
     line += ["--model_args", f"pretrained={folder / 'run'},step=30,threads=1"]
@@ -261,6 +262,7 @@ def test_a_cache_gives_no_other_imported_folders_scores(tmp_path):
         assert cached(model, tmp_path / "db").loglikelihood(asked) == expected
 
 
+@pytest.mark.slow
 def test_a_cache_gives_no_answer_of_a_run_with_other_end_tokens(tmp_path):
     from tests.interop.pytorch import published
 

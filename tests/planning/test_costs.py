@@ -20,6 +20,7 @@ BF16 = {"precision": "bf16"}
 LATE = {"gradients": "integer", "delay": 1}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("precision", "layout"),
     [("fp32", layout_of([2, 2, 2, 2], tp=2)), ("bf16", layout_of([4, 4], micro_batch=1))],

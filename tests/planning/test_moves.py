@@ -57,6 +57,7 @@ def test_survivors_keep_their_stages_and_none_is_idle():
     assert (sizes(layout), moved) == ([7, 8, 7, 8, 8, 7, 8, 7], 0)
 
 
+@pytest.mark.slow
 def test_joiners_fill_the_stages_that_lost_hosts():
     layout, moved = resized(lost=[17, 18, 50], joiners=[HOST] * 3)
     assert (sizes(layout), moved) == ([8] * 8, 0)

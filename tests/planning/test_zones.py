@@ -33,6 +33,7 @@ def test_stages_that_got_hosts_of_all_zones_are_sorted_again():
     assert zones_by_stage("ab" * 24, Earlier(mixed, tuple(range(48)), 240))[1] == ["a", "b"]
 
 
+@pytest.mark.slow
 def test_a_zone_that_is_too_small_for_a_stage_joins_one_of_the_largest_zone():
     assert set(zones_by_stage("a" * 28 + "c" + "b" * 19)[1]) == {"a", "ac", "b"}
 

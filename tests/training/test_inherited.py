@@ -207,6 +207,7 @@ def wanted(tmp_path_factory):
     return results(Rows(), tmp_path_factory.mktemp("plain") / "run", ranks=1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", [FromFile, FromServer, RoundsUpward])
 def test_a_script_with_threads_gives_the_bits_of_one_rank(kind, path, port, tmp_path, wanted):
     data = kind(*{FromFile: [path], FromServer: [port]}.get(kind, []))
@@ -248,6 +249,7 @@ def forked(data, *arguments):
     return subprocess.run(line, env=environment, capture_output=True, text=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "data",
     [

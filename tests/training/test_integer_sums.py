@@ -44,6 +44,7 @@ def integer_job(delay, optimizer=MUON, **train):
     return job_of(model, data, optimizer, **{"batch": 5, **train}, gradients="integer", delay=delay)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("delay", [0, 1])
 @pytest.mark.parametrize("precision", ["fp32", "int8"])
 @pytest.mark.parametrize("layout", LAYOUTS.values(), ids=LAYOUTS)
@@ -103,6 +104,7 @@ def test_with_a_delay_the_next_step_is_computed_while_a_host_is_still_in_this_on
     assert gather(on_workers(job, layout_of([1, 1], micro_batch=1), work)) == reference(job, 5)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("delay", [0, 1])
 @pytest.mark.parametrize("saved", [1, 2, 3])
 def test_a_checkpoint_holds_all_that_later_steps_need(tmp_path, saved, delay):
@@ -122,6 +124,7 @@ def test_a_checkpoint_holds_all_that_later_steps_need(tmp_path, saved, delay):
     assert resumed == (expected.steps[saved:], expected.blocks)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])
 def test_held_out_losses_are_of_the_master_weights(precision):
     job = integer_job(1, precision=precision)
@@ -147,6 +150,7 @@ def test_held_out_losses_are_of_the_master_weights(precision):
     assert all(each == expected for each in found)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("delay", [0, 1])
 def test_lora_wakes_from_a_gradient_of_zeros(delay):
     model, data = llama(seq=8, dim=64, layers=2)

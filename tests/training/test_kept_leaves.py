@@ -208,6 +208,7 @@ def leaves_computed(job, cuts, layout, through=_through):
     return computed[:2]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
 def test_any_layout_finishes_a_step_that_two_others_began(seed):
     choose = random.Random(seed)
@@ -217,12 +218,14 @@ def test_any_layout_finishes_a_step_that_two_others_began(seed):
     assert leaves_computed(job, cuts, last)[0] < job.spec.graph.leaves
 
 
+@pytest.mark.slow
 def test_the_leaf_in_hand_is_computed_again_and_the_finished_ones_are_not():
     job = sparse_job("integer", seq=4)
     spanning = layout_of([3, 0, 1], tp=2, micro_batch=1)
     assert leaves_computed(job, [Cut(LAYOUTS[2], 7.5 / 11)], spanning) == [4, 11]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stages", [False, True])
 def test_with_a_delay_sums_that_were_sent_and_written_over_are_kept_too(stages):
     job = small_job(delay=1)
@@ -231,17 +234,20 @@ def test_with_a_delay_sums_that_were_sent_and_written_over_are_kept_too(stages):
     assert this == 0 and following < job.spec.graph.leaves
 
 
+@pytest.mark.slow
 def test_a_late_host_s_sums_are_kept_beside_the_next_step_s():
     job, cuts = small_job(delay=1), [Cut(LAYOUTS[1], 1.6, late=1, is_even=True)]
     this, following = leaves_computed(job, cuts, LAYOUTS[0])
     assert this == 0 and following < job.spec.graph.leaves
 
 
+@pytest.mark.slow
 def test_sums_that_overflowed_their_outboxes_are_computed_again():
     job, cuts = small_job(delay=1), [Cut(LAYOUTS[1], 1.6, is_even=True)]
     assert leaves_computed(job, cuts, LAYOUTS[0], _through_small_outboxes)[0] > 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("delay", [0, 1])
 def test_a_host_keeps_nothing_if_only_some_of_its_sums_fit(delay):
     cut = Cut(LAYOUTS[1], 0.6 + delay, room=2500)  # under a bit for each value
@@ -253,6 +259,7 @@ def _through_step_5(*arguments):
         return _through(*arguments)
 
 
+@pytest.mark.slow
 def test_leaves_are_kept_through_a_stage_that_has_only_frozen_weights():
     """Steps 3 and 4 have second tries, since LoRA's first factors get their first gradients."""
     train = Train(300, 11, max_tp=8, gradients="integer", delay=1)

@@ -20,6 +20,7 @@ LAYOUTS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("layout", LAYOUTS)
 @pytest.mark.parametrize("name", ["adamw", "delay"])
 def test_every_layout_retries_the_steps_that_the_reference_does(name, layout):

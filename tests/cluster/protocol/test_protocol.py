@@ -208,6 +208,7 @@ def test_a_replaced_leader_wakes_commits_nothing_and_joins(seed):
     assert world.leader is not old and len(last_hosts(world)) == 8
 
 
+@pytest.mark.slow
 @seeds
 @pytest.mark.parametrize("direction", ["both", "out", "in"])
 @pytest.mark.parametrize("with_leader", [True, False])
@@ -225,6 +226,7 @@ def test_the_larger_side_of_a_cut_goes_on_and_the_rest_rejoin(seed, direction, w
     assert len(last_hosts(world)) == 8
 
 
+@pytest.mark.slow
 @seeds
 @roles
 @pytest.mark.parametrize("direction", ["both", "out", "in"])
@@ -256,6 +258,7 @@ def test_a_minority_goes_on_when_the_rest_never_come_back(seed):
     assert len(last_hosts(world)) == 2
 
 
+@pytest.mark.slow
 def test_of_two_hosts_that_cannot_reach_each_other_one_is_left_out_ever_longer():
     world = training()
     pair = members(world)[:2]
@@ -290,6 +293,7 @@ def test_many_hosts_elect_with_a_few_store_calls_each_and_one_generation(hosts):
     assert world.disk.calls - calls < 30
 
 
+@pytest.mark.slow
 def test_one_kill_a_minute_keeps_95_percent_of_the_rate():
     fault_free, rough = training(4), training(4)
     for minute in range(10):

@@ -92,6 +92,7 @@ def test_the_export_stops_where_the_template_ends_a_turn(tmp_path):
     assert load_tokenizer(tmp_path).decode(stops) == "<end><done>"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("template", [PLAIN, TAGGED])
 @pytest.mark.parametrize(
     "keys", [{"weight": 0}, {"train": False}, {"loss": False}, {"masked": True}]

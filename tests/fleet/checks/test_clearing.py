@@ -18,6 +18,7 @@ def settled(**options):
 
 
 # The last ones restart a machine, which then makes only some kinds of call for a while.
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [*range(40), 114, 127, 328, 372])
 def test_no_storm_clears_a_step_wrongly_and_clearing_goes_on_after_it(seed):
     world = storm(seed)

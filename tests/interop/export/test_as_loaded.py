@@ -44,6 +44,7 @@ def with_adapter(run, base):
     return needs.module("peft").PeftModel.from_pretrained(base, out)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("rate", [0.0, 0.001])
 def test_a_routers_bias_is_never_rounded(tmp_path, rate):
     module = deepseek()
@@ -54,6 +55,7 @@ def test_a_routers_bias_is_never_rounded(tmp_path, rate):
     np.testing.assert_array_equal(found, samebits.state_dict(run)[BIAS])
 
 
+@pytest.mark.slow
 def test_a_fed_run_is_compared_on_its_own_rows(tmp_path):
     module = small("llama")
     module.model.layers[0].self_attn.scaling *= 4
@@ -63,12 +65,14 @@ def test_a_fed_run_is_compared_on_its_own_rows(tmp_path):
         export(trained(tmp_path / "run", *from_torch(module), data=feed), tmp_path / "out")
 
 
+@pytest.mark.slow
 def test_a_gemma_that_was_loaded_in_16_bits_is_no_edit(tmp_path):
     base = saved(small("gemma3_text", hidden_size=40, **HEADS).bfloat16(), tmp_path / "base")
     run = trained(tmp_path / "run", *from_torch(load(base)))
     assert "gives the run's outputs" in export(run, tmp_path / "out").notes[-1]
 
 
+@pytest.mark.slow
 def test_the_config_suits_every_reader(tmp_path):
     base = saved(small("olmo2", rope_theta=500.0, max_position_embeddings=4), tmp_path / "base")
     edit_config(base, auto_map={"AutoModelForCausalLM": "code.Model"}, tie_word_embeddings=True)
@@ -77,6 +81,7 @@ def test_the_config_suits_every_reader(tmp_path):
     assert "auto_map" not in config and not config["tie_word_embeddings"]
 
 
+@pytest.mark.slow
 def test_fewer_layers_than_the_published_model_has(tmp_path):
     module = small("gemma3_text", num_hidden_layers=4, layer_types=BOTH_KINDS * 2, **HEADS)
     start = pretrained(saved(module, tmp_path / "base"), num_hidden_layers=2)
@@ -84,6 +89,7 @@ def test_fewer_layers_than_the_published_model_has(tmp_path):
     assert_same_logits(run, load(uncompared(run, "Gemma3ForCausalLM")))
 
 
+@pytest.mark.slow
 def test_layers_that_were_compiled_one_by_one(tmp_path):
     module = small("llama")
     module.model.layers[0] = torch.compile(module.model.layers[0], backend="eager")
@@ -91,6 +97,7 @@ def test_layers_that_were_compiled_one_by_one(tmp_path):
     assert_same_logits(run, load(uncompared(run, "LlamaForCausalLM")))
 
 
+@pytest.mark.slow
 @pytest.mark.filterwarnings("ignore:.*tensors are not used")
 def test_a_multimodal_model_keeps_its_processor(tmp_path):
     base = saved(gemma3(), tmp_path / "base")
@@ -99,6 +106,7 @@ def test_a_multimodal_model_keeps_its_processor(tmp_path):
     assert config_in(out, "preprocessor_config.json") == {"size": 16}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["qwen3_moe", "mixtral", "granitemoe"])
 def test_experts_have_their_published_tensors(tmp_path, kind):
     base = saved(module := with_experts(kind), tmp_path / "base")
@@ -109,6 +117,7 @@ def test_experts_have_their_published_tensors(tmp_path, kind):
     assert_same_logits(run, load(out))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("tied", [False, True])
 def test_an_adapter_has_the_rows_of_added_tokens(tmp_path, tied):
     base = saved(small("olmo2", tie_word_embeddings=tied), tmp_path / "base")
@@ -119,11 +128,13 @@ def test_an_adapter_has_the_rows_of_added_tokens(tmp_path, tied):
     assert_same_logits(run, with_adapter(run, theirs))
 
 
+@pytest.mark.slow
 def test_an_adapter_has_no_names_of_a_wrapper(tmp_path):
     run = trained(tmp_path / "run", *from_torch(WithLoss(small("llama"))), lora=LoRA(rank=2))
     assert_same_logits(run, with_adapter(run, small("llama")))
 
 
+@pytest.mark.slow
 def test_an_adapter_has_the_bias_of_a_router_that_trained(tmp_path):
     lora = LoRA(rank=2, layers=["o_proj"], train=["mlp.gate"])
     run = trained(tmp_path / "run", *from_torch(deepseek(), bias_rate=0.05), lora=lora)
@@ -132,6 +143,7 @@ def test_an_adapter_has_the_bias_of_a_router_that_trained(tmp_path):
     assert not any(name.endswith(BIAS) for name in earlier.named)  # So those exports still verify.
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("change", ["sliding_window", "ignore"])
 def test_an_adapter_names_no_base_with_other_settings(tmp_path, change):
     base = saved(small("starcoder2", sliding_window=20, **HEADS), tmp_path / "base")
@@ -144,6 +156,7 @@ def test_an_adapter_names_no_base_with_other_settings(tmp_path, change):
     assert config_in(out, "adapter_config.json")["base_model_name_or_path"] is None
 
 
+@pytest.mark.slow
 def test_a_branch_that_no_compared_row_takes_needs_the_users_word(tmp_path):
     module = small("llama")
     module.model.embed_tokens.register_forward_hook(
@@ -161,6 +174,7 @@ def test_nor_one_that_has_only_some_of_its_frozen_weights(tmp_path):
     assert config_in(tmp_path / "out", "adapter_config.json")["base_model_name_or_path"] is None
 
 
+@pytest.mark.slow
 def test_end_tokens_that_were_given_end_generation(tmp_path):
     byte_level(base := saved(small("olmo2"), tmp_path / "base"))
     run = trained(tmp_path / "run", *pretrained(base, eos_token_id=list(range(VOCAB))))
@@ -187,6 +201,7 @@ def test_the_rows_for_the_comparison_have_only_the_padding_of_real_ones():
         assert same[mask == 0].all() and same[mask == 1].mean() < 0.2
 
 
+@pytest.mark.slow
 def test_an_adapter_that_lacks_a_trained_tensor_is_not_written(tmp_path, monkeypatch):
     needs.module("peft")
     whole = contents.for_peft
@@ -202,6 +217,7 @@ def test_an_adapter_that_lacks_a_trained_tensor_is_not_written(tmp_path, monkeyp
         export(run, tmp_path / "out", adapter=True)
 
 
+@pytest.mark.slow
 def test_a_longer_context_keeps_a_yarn_factor_that_followed_from_the_shorter(tmp_path):
     rope = {"rope_type": "yarn", "factor": None, "original_max_position_embeddings": 2}
     module = small("olmo2", max_position_embeddings=4, rope_parameters=rope | {"rope_theta": 1e4})
@@ -210,6 +226,7 @@ def test_a_longer_context_keeps_a_yarn_factor_that_followed_from_the_shorter(tmp
     assert config_in(out)["max_position_embeddings"] == 8
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("keys", "wanted"), [({}, 8), ({"max_position_embeddings": 5}, 5)])
 def test_a_second_stage_keeps_the_context_of_the_first(tmp_path, keys, wanted):
     base = saved(small("olmo2", max_position_embeddings=6), tmp_path / "base")
@@ -219,6 +236,7 @@ def test_a_second_stage_keeps_the_context_of_the_first(tmp_path, keys, wanted):
     assert config_in(uncompared(run, "Olmo2ForCausalLM"))["max_position_embeddings"] == wanted
 
 
+@pytest.mark.slow
 def test_an_images_patches_are_no_learned_positions_of_the_text(tmp_path):
     sizes = {"hidden_size": 8, "intermediate_size": 8}
     sizes |= {"num_hidden_layers": 1, "num_attention_heads": 2}
@@ -235,6 +253,7 @@ def test_an_images_patches_are_no_learned_positions_of_the_text(tmp_path):
     assert loaded.config.text_config.max_position_embeddings == 16
 
 
+@pytest.mark.slow
 def test_the_made_up_boxes_of_a_documents_words_can_be_compared(tmp_path):
     sizes = {"hidden_size": 8, "intermediate_size": 8, "num_attention_heads": 2}
     config = transformers.LayoutLMConfig(vocab_size=VOCAB, num_hidden_layers=1, **sizes)
@@ -259,6 +278,7 @@ def from_padding(ids):
     return {"attention_mask": ids != 1, "position_ids": positions}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["olmo2", "gpt2", "lfm2"])
 def test_a_wrapper_that_makes_a_mask_and_positions_needs_the_users_word(tmp_path, kind):
     keys = {"layer_types": ["conv", "full_attention"], **HEADS} if kind == "lfm2" else {}
@@ -268,6 +288,7 @@ def test_a_wrapper_that_makes_a_mask_and_positions_needs_the_users_word(tmp_path
     assert_same_logits(run, load(uncompared(run, type(small(kind, **keys)).__name__)))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("way", ["equal", "range", "table"])
 def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path, way):
     def positions(ids):
@@ -296,6 +317,7 @@ def test_a_separator_that_sets_positions_is_not_hidden_by_made_up_rows(tmp_path,
             export(run, tmp_path / "out", data=data)
 
 
+@pytest.mark.slow
 def test_nor_is_one_that_no_sampled_row_has(tmp_path):
     def positions(ids):
         return {"position_ids": (ids == 4000).long().cumsum(1) + torch.arange(ids.shape[1])}
@@ -309,6 +331,7 @@ def test_nor_is_one_that_no_sampled_row_has(tmp_path):
         export(tmp_path / "run", tmp_path / "out")
 
 
+@pytest.mark.slow
 def test_a_look_up_that_made_up_rows_would_miss_does_not_keep_a_job_from_training(tmp_path):
     def positions(ids):
         return {"position_ids": module.table[ids[:, :1] - 4000] + torch.arange(ids.shape[1])}
@@ -321,6 +344,7 @@ def test_a_look_up_that_made_up_rows_would_miss_does_not_keep_a_job_from_trainin
         export(tmp_path / "run", tmp_path / "out")
 
 
+@pytest.mark.slow
 def test_a_wrapper_that_shifts_its_labels_for_a_decoder_needs_the_users_word(tmp_path):
     class Shifting(WithLoss):
         def forward(self, input_ids, labels):
@@ -339,12 +363,14 @@ def test_a_wrapper_that_shifts_its_labels_for_a_decoder_needs_the_users_word(tmp
         export(tmp_path / "run", tmp_path / "out")
 
 
+@pytest.mark.slow
 def test_so_does_one_that_changes_a_token(tmp_path):
     module = WithArguments(small("olmo2"), lambda ids: {"input_ids": ids.masked_fill(ids == 2, 5)})
     with pytest.raises(samebits.Refused, match="makes or changes its input_ids"):
         export(trained(tmp_path / "run", *from_torch(module)), tmp_path / "out")
 
 
+@pytest.mark.slow
 def test_a_model_for_speech_keeps_its_processor(tmp_path):
     sizes = {"layers": 1, "attention_heads": 2, "ffn_dim": 8}
     keys = {f"{part}_{key}": x for part in ("encoder", "decoder") for key, x in sizes.items()}
@@ -359,12 +385,14 @@ def test_a_model_for_speech_keeps_its_processor(tmp_path):
     assert (out / "preprocessor_config.json").exists()
 
 
+@pytest.mark.slow
 def test_a_module_keeps_a_shorter_context_that_its_script_chose(tmp_path):
     model, _ = from_torch(small("olmo2", max_position_embeddings=32))
     run = trained(tmp_path / "run", model, saved(small("olmo2"), tmp_path / "base"))
     assert config_in(uncompared(run, "Olmo2ForCausalLM"))["max_position_embeddings"] == 32
 
 
+@pytest.mark.slow
 def test_tensors_have_the_names_that_transformers_saves(tmp_path):
     base = saved(small("gpt_neox"), tmp_path / "base")
     run = trained(tmp_path / "run", *pretrained(base))
@@ -375,6 +403,7 @@ def test_tensors_have_the_names_that_transformers_saves(tmp_path):
     assert_same_logits(again, load(out), step=0)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("by_transformers", [False, True])
 def test_a_scripts_end_token_stays_beside_other_weights(tmp_path, by_transformers):
     base = saved(small("olmo2", eos_token_id=0), tmp_path / "base")
@@ -384,6 +413,7 @@ def test_a_scripts_end_token_stays_beside_other_weights(tmp_path, by_transformer
     assert len(completion.sampled) == 1
 
 
+@pytest.mark.slow
 def test_a_second_adapter_names_its_base_only_with_the_same_settings(tmp_path):
     def base_of(name, model, weights):
         run = trained(tmp_path / f"{name}.run", model, weights, lora=samebits.LoRA())
@@ -398,6 +428,7 @@ def test_a_second_adapter_names_its_base_only_with_the_same_settings(tmp_path):
     assert not base_of("module", from_torch(scaled.module)[0], first)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("kind", "keys", "wanted"),
     [
@@ -415,6 +446,7 @@ def test_transformers_4_takes_no_default_for_a_setting(tmp_path, kind, keys, wan
     assert_same_logits(again, load(out), step=0)
 
 
+@pytest.mark.slow
 def test_a_student_leaves_out_the_layers_that_only_its_teachers_folder_has(tmp_path):
     student = small("olmo2", num_hidden_layers=1)
     run = trained(

@@ -28,11 +28,13 @@ LLAMA = needs.module("transformers.models.llama.modeling_llama")
 CAUSAL = "LlamaForCausalLM"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("precision", ["bf16", "int8"])
 def test_the_runs_precision_is_no_difference(tmp_path, precision):
     assert_stock(llama(), tmp_path, CAUSAL, precision=precision)
 
 
+@pytest.mark.slow
 def test_nor_are_merged_adapters_a_mean_and_16_bits(tmp_path):
     model, weights = samebits.from_torch(llama())
     recipe = samebits.Train(2, 8), samebits.Optimizer(lr=0.1)
@@ -42,6 +44,7 @@ def test_nor_are_merged_adapters_a_mean_and_16_bits(tmp_path):
     assert config_of(tmp_path / "out")["architectures"] == [CAUSAL]
 
 
+@pytest.mark.slow
 def test_logits_that_change_before_a_softmax_count(tmp_path):
     def forward(self, input_ids, labels):
         logits = self.base(input_ids).logits.tanh()
@@ -50,6 +53,7 @@ def test_logits_that_change_before_a_softmax_count(tmp_path):
     assert_refused(subclass(llama(), forward), tmp_path)
 
 
+@pytest.mark.slow
 def test_so_does_one_token_that_is_ruled_out(tmp_path):
     def forward(self, input_ids, labels):
         logits = self.base(input_ids).logits
@@ -58,6 +62,7 @@ def test_so_does_one_token_that_is_ruled_out(tmp_path):
     assert_refused(subclass(llama(), forward), tmp_path)
 
 
+@pytest.mark.slow
 def test_a_token_that_the_weights_rule_out_hides_no_edit(tmp_path):
     def forward(self, input_ids, labels):
         return entropy(self.base(input_ids).logits + torch.arange(VOCAB) / VOCAB, labels)
@@ -68,6 +73,7 @@ def test_a_token_that_the_weights_rule_out_hides_no_edit(tmp_path):
     assert_refused(subclass(module, forward), tmp_path)
 
 
+@pytest.mark.slow
 def test_own_positions_count_in_joined_rows(tmp_path):
     def forward(self, ids):
         ids = torch.cat([ids, ids], 1)
@@ -76,6 +82,7 @@ def test_own_positions_count_in_joined_rows(tmp_path):
     assert_refused(subclass(small("gpt2"), forward), tmp_path, {"ids": IDS})
 
 
+@pytest.mark.slow
 def test_so_do_tokens_that_are_renumbered(tmp_path):
     def forward(self, input_ids, labels):
         return self.base(input_ids - 1, labels=labels)
@@ -83,6 +90,7 @@ def test_so_do_tokens_that_are_renumbered(tmp_path):
     assert_refused(subclass(llama(), forward), tmp_path)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("name", "patch"), [("ACT2FN", {"silu": torch.nn.ReLU()}), ("LlamaRMSNorm", torch.nn.LayerNorm)]
 )
@@ -91,6 +99,7 @@ def test_a_patch_counts_though_the_exporting_process_has_it(tmp_path, monkeypatc
     assert_refused(llama(), tmp_path)
 
 
+@pytest.mark.slow
 def test_so_does_an_edit_that_casts_to_16_bits_by_name(tmp_path):
     class Norm(torch.nn.RMSNorm):
         def forward(self, x):
@@ -101,6 +110,7 @@ def test_so_does_an_edit_that_casts_to_16_bits_by_name(tmp_path):
     assert_refused(module.bfloat16(), tmp_path)
 
 
+@pytest.mark.slow
 def test_an_edited_copy_counts_even_before_training_reaches_the_edit(tmp_path, monkeypatch):
     source = inspect.getsource(LLAMA).replace("residual + ", "residual.clamp(-0.15, 0.15) + ")
     source = source.replace("from ... ", "from transformers ")
@@ -124,6 +134,7 @@ def with_one_padded_row():
     return {"input_ids": ids, "attention_mask": ids != 0, "labels": ids[:, 0] % 2}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("base", "problem"),
     [
@@ -144,24 +155,28 @@ def test_a_classifier_that_pools_padding_is_not_the_stock_one(tmp_path, base, pr
     assert_refused(module, tmp_path, with_one_padded_row(), problem)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("family", "name"), [("llama", "Llama"), ("bert", "Bert")])
 def test_the_stock_classifier_is(tmp_path, family, name):
     module = small(family, "SequenceClassification")
     assert_stock(module, tmp_path, f"{name}ForSequenceClassification", with_one_padded_row())
 
 
+@pytest.mark.slow
 def test_each_of_several_heads_counts(tmp_path):
     module = small("bert", "PreTraining")
     module.bert.pooler.activation = torch.nn.ReLU()
     assert_refused(module, tmp_path, DATA | {"next_sentence_label": IDS[:, 0] % 2})
 
 
+@pytest.mark.slow
 def test_a_hook_that_changes_only_gradients_needs_the_users_word(tmp_path):
     module = llama().bfloat16()
     module.model.norm.register_forward_hook(lambda _, x, y: 0.1 * y + 0.9 * y.detach())
     assert_refused(module, tmp_path, match="has another graph")
 
 
+@pytest.mark.slow
 def test_a_fused_norm_in_16_bits_is_no_edit(tmp_path, monkeypatch):
     def fused(self, x):
         return torch.nn.functional.rms_norm(x, x.shape[-1:], self.weight, self.variance_epsilon)
@@ -170,6 +185,7 @@ def test_a_fused_norm_in_16_bits_is_no_edit(tmp_path, monkeypatch):
     assert_stock(llama().bfloat16(), tmp_path, CAUSAL)
 
 
+@pytest.mark.slow
 def test_nor_is_a_patch_that_cuts_its_states_for_its_loss(tmp_path, monkeypatch):
     def forward(self, input_ids, labels):
         logits = self.lm_head(self.model(input_ids).last_hidden_state[:, :-1])
@@ -192,6 +208,7 @@ def with_cut_rows(self, input_ids, keep):
     return entropy(logits, input_ids[:, :-1])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("forward", [with_other_names, with_joined_rows, with_cut_rows])
 def test_a_subclass_is_compared_on_what_it_passes_to_its_base(tmp_path, forward):
     data = dict.fromkeys(list(inspect.signature(forward).parameters)[1:], IDS)
@@ -214,6 +231,7 @@ def test_a_job_builds_no_second_model(monkeypatch):
     assert not built
 
 
+@pytest.mark.slow
 def test_a_refusal_leaves_the_earlier_export_whole(tmp_path):
     module = llama()
     module.model.layers[0].self_attn.scaling = 1 / 8
@@ -237,6 +255,7 @@ def smoothed(self, input_ids, start_positions, end_positions):
     return loss(output.end_logits, end_positions) + loss(output.start_logits, start_positions)
 
 
+@pytest.mark.slow
 def test_heads_of_one_shape_are_told_apart_by_their_labels(tmp_path):
     plain, name = small("bert", "QuestionAnswering"), "BertForQuestionAnswering"
     assert_refused(subclass(plain, swapped), tmp_path, SPANS)
@@ -244,6 +263,7 @@ def test_heads_of_one_shape_are_told_apart_by_their_labels(tmp_path):
     assert_stock(plain, tmp_path / "plain", name, SPANS)
 
 
+@pytest.mark.slow
 def test_classes_that_are_cut_off_count(tmp_path):
     def forward(self, input_ids, labels):
         return entropy(self.base(input_ids).logits[..., 2:], labels - 3)
@@ -251,6 +271,7 @@ def test_classes_that_are_cut_off_count(tmp_path):
     assert_refused(subclass(llama(), forward), tmp_path)
 
 
+@pytest.mark.slow
 def test_so_does_a_written_out_term_beside_a_cross_entropy(tmp_path):
     def forward(self, input_ids, labels):
         logits = self.base(input_ids).logits
@@ -260,6 +281,7 @@ def test_so_does_a_written_out_term_beside_a_cross_entropy(tmp_path):
     assert_refused(subclass(llama(), forward), tmp_path)
 
 
+@pytest.mark.slow
 def test_but_not_other_terms_of_the_same_logits(tmp_path):
     def forward(self, input_ids, labels):
         logits = self.base(input_ids).logits
@@ -281,6 +303,7 @@ def claim_of(out):
     return config["task_type"], config.get("auto_mapping")
 
 
+@pytest.mark.slow
 def test_an_adapter_is_compared_too(tmp_path):
     def forward(self, input_ids, labels):
         return entropy((5 * self.base(input_ids).logits).tanh(), labels)
@@ -295,6 +318,7 @@ def test_an_adapter_is_compared_too(tmp_path):
     assert claim_of(out) == ("CAUSAL_LM", None)
 
 
+@pytest.mark.slow
 def test_the_adapter_of_a_harmless_subclass_is_for_the_stock_class(tmp_path):
     def forward(self, input_ids, labels):
         return entropy(self.base(input_ids).logits, labels)

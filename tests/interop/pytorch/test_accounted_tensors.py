@@ -213,6 +213,7 @@ def scaled_job(folder, keys, wrapped=False):
     return model, job_of(*start, steps=2, lora=samebits.LoRA() if wrapped else None)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("wrapped", [False, True])
 def test_the_stored_job_resumes_a_run_that_lost_the_published_base(tmp_path, monkeypatch, wrapped):
     saved(small("olmo2", rope_parameters={"rope_theta": 5e5}), tmp_path)

@@ -281,6 +281,7 @@ def test_predict_gives_the_models_output_with_its_axes(tmp_path, view, loss, y):
     np.testing.assert_allclose(found, wanted, atol=1e-5, strict=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["mistral", "gemma2"])
 def test_generate_keeps_a_window_that_training_did_not_reach(tmp_path, kind):
     module = modules.small(kind, sliding_window=8, num_key_value_heads=2, head_dim=8)

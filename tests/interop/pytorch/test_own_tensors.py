@@ -119,6 +119,7 @@ def test_one_part_of_a_fused_layer_is_not_frozen_alone():
         part.requires_grad = False
 
 
+@pytest.mark.slow
 def test_weights_at_odd_addresses_are_checked():
     """transformers maps a safetensors file as it is, and not every header is padded."""
     module = small("gpt2", num_hidden_layers=1)

@@ -194,6 +194,7 @@ class Decayed(WithLoss):
         return (each * mask).sum() / mask.sum().clamp(min=1) + penalty
 
 
+@pytest.mark.slow
 def test_such_a_language_model_is_scored_and_exported(tmp_path):
     data = ROWS | {"mask": ROWS["targets"] > 9}
     run = trained(tmp_path / "run", *samebits.from_torch(Decayed(small("llama"))), data=data)

@@ -170,6 +170,7 @@ def test_parameters_that_an_upgrade_would_store_otherwise_stay_as_they_are(tmp_p
     assert digests(tmp_path / "run") == digests(tmp_path / "whole")
 
 
+@pytest.mark.slow
 def test_a_model_of_transformers_is_refused_with_any_config(tmp_path, monkeypatch):
     ids = np.random.default_rng(0).integers(3, VOCAB, (8, 6))
 

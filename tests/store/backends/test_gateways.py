@@ -230,6 +230,7 @@ def test_only_a_lasting_denial_shows_that_a_host_may_not_write(gateway, status, 
     assert writers.is_denied(open_store("s3://runs/a"), b"key", 0.1 if lasts else 20) == lasts
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sign", ["races", "list of uploads"])
 @pytest.mark.parametrize("pools", [["a{1...8}"], ["a{1...4}", "b{1...4}"]])
 def test_a_minio_with_several_pools_is_always_refused(tmp_path, monkeypatch, pools, sign):

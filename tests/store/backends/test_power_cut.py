@@ -43,6 +43,7 @@ def drives(request, tmp_path, monkeypatch):
         yield url, cut_power
 
 
+@pytest.mark.slow
 def test_a_created_file_outlasts_it(drives):
     url, cut_power = drives
     for turn in range(3):
@@ -55,6 +56,7 @@ def test_a_created_file_outlasts_it(drives):
             assert open_store(url).read(name) == data, name
 
 
+@pytest.mark.slow
 def test_a_saved_step_outlasts_it(drives):
     url, cut_power = drives
     for until in 2, 4, 6:

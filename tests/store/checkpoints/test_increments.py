@@ -113,6 +113,7 @@ def test_a_replay_starts_from_an_increment_and_computes_the_steps_after_it(log, 
     assert [record.step for record in replayed] == [step + 1]
 
 
+@pytest.mark.slow
 @needs_a_disk
 @pytest.mark.parametrize("recipe", RECIPES)
 def test_a_replay_on_disk_starts_from_an_increment(trained, recipe, monkeypatch):

@@ -415,6 +415,7 @@ def test_a_fork_that_fails_deletes_nothing_of_the_same_fork(
     assert samebits.verify(run).checkpoints == (4,)
 
 
+@pytest.mark.slow
 def test_train_takes_the_secret_file_that_it_asks_for(job, run, tmp_path):
     (secret := tmp_path / "secret").write_text("a dummy secret of some length")
     samebits.join(job, run, ranks=1, address="127.0.0.1", secret_file=secret, until=2)
