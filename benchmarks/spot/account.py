@@ -80,7 +80,7 @@ class Account:
     def disturbed(self) -> list[tuple[range, str]]:
         """Each change has the steps from its beginning until it has settled, or the next begins.
 
-        Changes with no commit between them can't be told apart, and are named together.
+        Changes with no whole step between them can't be told apart, and are named together.
         """
         found: list[tuple[range, str]] = []
         settling = 0  # the first step that began after the changes so far
@@ -88,7 +88,7 @@ class Account:
             first, text = max(bisect_right(self.ends, change.begins), WARM_UP), change.text
             if found:
                 steps, earlier = found.pop()
-                if first < settling:
+                if first <= settling:
                     first, text = steps.start, f"{earlier}, and {text}"
                 else:
                     found.append((range(steps.start, min(steps.stop, first)), earlier))

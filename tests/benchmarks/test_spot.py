@@ -57,6 +57,12 @@ def test_no_step_counts_for_two_changes():
     assert account.disturbed() == [(range(5, 9), both), (range(9, 12), "a join of 2")]
 
 
+def test_a_loss_isnt_put_down_to_a_join_that_follows_a_commit_which_was_under_way():
+    lives = [Life(0, -math.inf), Life(1, -math.inf, 59, 59), Life(1, 62)]
+    account = account_of(lives, (60, 6), (100, 7), (110, 8), (120, 9))
+    assert account.disturbed() == [(range(5, 9), "a silent loss of 1, and a join of 1")]
+
+
 def test_steps_of_the_warm_up_are_left_out_even_if_a_change_came_among_them():
     account = account_of([Life(0, -math.inf), Life(1, 5)])
     assert account.churn() == range(3, 5)
