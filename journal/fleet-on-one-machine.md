@@ -57,7 +57,7 @@ All 27 steps that both took have equal digests. Other work took up to nine cores
 
 **That table doesn't show that the step is 1.42 times as fast.** This release's passes are quicker too. Timed together on one core, a leaf took 4.2 to 4.4 s with 0.6.0 and 2.9 s with this release, a ratio of 1.47.
 Against its own passes 0.6.0 would have about 65%, so this benchmark doesn't yet reproduce the real 37%. It has no stages, no lack of memory, no stolen time, and hosts of one speed. 0.6.0's slower leaves also make each change weigh less.
-The control is this release without `--fleet-step`. It has yet to be run on quiet cores.
+The control is this release without `--fleet-step`. One run with `--calm 2` delivered 36.9% and 4,237 tokens/s, with a calm share of 66.8%, but CI crowded all cores meanwhile. It has yet to be run on quiet cores.
 
 Not counted: a second run of the fleet's step and a small one, both of which I ended early, and rehearsals on crowded cores. No host of any run failed.
 
