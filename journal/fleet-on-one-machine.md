@@ -57,7 +57,7 @@ All 27 steps that both took have equal digests. Other work took up to nine cores
 
 **That table doesn't show that the step is 1.42 times as fast.** This release's passes are quicker too. Timed together on one core, a leaf took 4.2 to 4.4 s with 0.6.0 and 2.9 s with this release, a ratio of 1.47.
 Against its own passes 0.6.0 would have about 65%, so this benchmark doesn't yet reproduce the real 37%. It has no stages, no lack of memory, no stolen time, and hosts of one speed. 0.6.0's slower leaves also make each change weigh less.
-The control is this release without `--fleet-step`. One run with `--calm 2` delivered 36.9% and 4,237 tokens/s, with a calm share of 66.8%, but CI crowded all cores meanwhile. It has yet to be run on quiet cores.
+The control is this release without `--fleet-step`. One run with `--calm 2` delivered 36.9% and 4,237 tokens/s, with a calm share of 66.8%, but CI crowded all cores meanwhile, and the checkout was updated before its last joins. It has yet to be run on quiet cores.
 
 Not counted: a second run of the fleet's step and a small one, both of which I ended early, and rehearsals on crowded cores. No host of any run failed.
 
@@ -118,7 +118,7 @@ $NEW -m benchmarks.network.shares solo-*.out new-*.out --against old-log.out
 ```
 
 - Leave out the `PYTHONPATH` once `IS_READY` is gone, and delete that folder and `--fleet-step`. A fleet's generation prints lines such as "9 hosts from 125.0 s in", and no table of stages.
-- Line 2 took about 225 s when the real fleet last took a first step and saved it. Without it the specs differ, and so may the digests.
+- Line 2 took about 225 s when the real fleet last took a first step and saved it. Without it the specs differ, and so do the digests: the control run shared none with 0.6.0.
 - The first START was 310 s after the launch, which left one calm step. With 480 s there should be four. Lines 3 and 4 then take 32 minutes each, or about 160 core-hours together with the store.
 - A stall that lasts to the end of the run isn't in the share. Check that the report's seconds are near 1,440.
 - **Time 0.6.0 alone too, and give its report those files.** Its 37% was against its own solo rates, and its kernels are slower. `solo` uses a release's own modules, so run line 1 with `$OLD` in 0.6.0's checkout. That line wasn't rehearsed.
