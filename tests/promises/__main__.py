@@ -18,6 +18,7 @@ from tests.promises.feeding import Feeding
 from tests.promises.fleet import Fleet
 from tests.promises.jobs import LARGE_JOBS
 from tests.promises.miscomputing import Miscomputing
+from tests.promises.outliving import on_the_fleets_step
 from tests.promises.scratch import Scratch
 from tests.promises.steering import Steering
 from tests.promises.stores import STORES
@@ -50,18 +51,21 @@ def keep(record, path):
     "--backups", "kind", flag_value="backups", help="Backups, mixed copies and `recover`."
 )
 @click.option("--feed", "kind", flag_value="feed", help="A run that learns from its own samples.")
+@click.option("--fleet", is_flag=True, help="The hosts take the fleet's step.")
 @click.option("--upgrade-from", type=Path, help="A folder with the release that begins the run.")
 @click.option("--with", "conditions", multiple=True, type=click.Choice(CONDITIONS))
 @click.option("--round", "rounds", multiple=True, help="A round to play before the random ones.")
 @click.option("--timeout", default=4.0, help="The jobs' cluster.timeout.")
 @click.option("--records", type=Path, help="A folder to keep the records in. [default: if broken]")
-def main(
-    seed, minutes, stores, large, kind, sums, upgrade_from, conditions, rounds, timeout, records
-):
+def main(seed, minutes, stores, large, kind, sums, fleet, upgrade_from, **more):
+    conditions, rounds, timeout, records = (
+        more[name] for name in ("conditions", "rounds", "timeout", "records")
+    )
     stores, failed = stores or STORES, False
     for index, store in enumerate(stores):
         with tempfile.TemporaryDirectory() as folder:
             make = Upgrading if upgrade_from else KINDS.get(kind, Fleet)
+            make = on_the_fleets_step(make) if fleet else make
             storm = make(Path(folder), seed + index, store, timeout, large)
             storm.conditions, storm.release = conditions, upgrade_from
             storm.settings |= {} if sums is None else {"checkpoint.sums": sums}

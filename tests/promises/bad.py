@@ -129,6 +129,10 @@ def miscompute(file):
     SpotChecks.__init__, selftest.wrong_answers = init, test_itself
 
 
+def miscompute_in_a_fleet(file):
+    importlib.import_module("tests.fleet.checks.bad_core").plant(file)
+
+
 def infect(file):
     import samebits
     from samebits.zero import buckets

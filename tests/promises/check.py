@@ -8,7 +8,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import cache, cached_property
 
-from tests.promises import amendments, caches, fed_rows, restores, voids
+from tests.promises import amendments, caches, fed_rows, members, restores, voids
 
 parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
@@ -249,6 +249,8 @@ def there_is_one_history(history):
                 fits &= entry["generation"] == live
                 fits &= steps == list(range(position + 1, position + 1 + len(steps)))
                 position += len(steps)
+            case "members":
+                fits &= entry["generation"] == live
             case "saved":
                 generation, step = key(entry["checkpoint"])
                 fits &= generation == live and step <= position
@@ -264,6 +266,7 @@ def resumes_use_the_last_sound_checkpoint(history):
     pinned = {fault["step"] for fault in history.faults("pin")}
     last = max((until["step"] for until in history.of["until"]), default=0)
     pinned |= {after for after, _ in amendments.in_force(history) if after <= last}
+    pruned = {fault["step"] for fault in history.faults("prune")}
     interim, chained, spares = set(), False, set()
     damaged = dict(history.damaged)
     for name, chain in parts(history).items():
@@ -310,11 +313,11 @@ def resumes_use_the_last_sound_checkpoint(history):
                 needed |= {c for c in lasting if c[1] not in {each[1] for each in kept}}
                 if entry.get("damage") and gone - unsound:
                     yield f"{where} calls the sound {gone} damaged"
-                if wrong := gone & needed - unsound:
+                if wrong := {c for c in gone & needed - unsound if c[1] not in pruned}:
                     yield f"{where} retires {wrong}, which had to be kept"
     if history.of["until"]:
         due = pinned | set(range(every, history.of["until"][0]["step"] + 1, every))
-        if missing := due - {each[1] for each in [*kept, *damaged]}:
+        if missing := due - pruned - {each[1] for each in [*kept, *damaged]}:
             yield f"no checkpoint is kept of steps {sorted(missing)}"
 
 
@@ -524,7 +527,8 @@ def compute_times_are_the_hosts(history):
             fresh.add(number)
         names |= own
     for entry in history.logged("steps"):
-        generation = generations[entry["generation"]]
+        if "fleet" in (generation := generations[entry["generation"]]):
+            continue  # Its hosts change, so `members.py` checks them.
         hosts, tp = generation["layout"]["ranks"], generation["layout"]["tp"]
         homes = [host for host, ranks in enumerate(hosts) for _ in range(ranks)]
         replicas = [set(homes[first : first + tp]) for first in range(0, len(homes), tp)]
@@ -704,7 +708,8 @@ def ended_with_moved_rows(history):
     """The generations whose rows moved, and had not gone back to even shares by their last step."""
     layouts_of = {entry["number"]: entry["layout"] for entry in history.logged("generation")}
     splits = defaultdict(list)
-    for entry in history.logged("steps"):
+    fleets = members.fleets(history)
+    for entry in (each for each in history.logged("steps") if each["generation"] not in fleets):
         splits[entry["generation"]] += [record.get("rows", []) for record in entry["records"]]
     return {
         generation
@@ -759,6 +764,7 @@ PROMISES = [
     *restores.PROMISES,
     *caches.PROMISES,
     *fed_rows.PROMISES,
+    *members.PROMISES,
     a_stores_outage_is_waited_out,
     each_stage_lies_in_one_zone,
     voids.no_wrong_step_passes_after_evidence,
@@ -817,4 +823,5 @@ def summary(record):
         + f"\nSeconds of each quarantine: {sorted(terms.values())}." * bool(terms)
         + traces * bool(history.traces)
         + caches.summary(history)
+        + members.summary(history)
     )

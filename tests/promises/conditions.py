@@ -9,7 +9,7 @@ from types import FunctionType
 
 from tests.promises.bad import illness
 
-LEAF_SECONDS = 0.25
+LEAF_SECONDS, FLEET_LEAF_SECONDS = 0.25, 0.03
 SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 7.0
 TERMS_A_LEAF = 25
 SHARD_SECONDS, BACKUP_SECONDS = 0.2, 1.5
@@ -46,6 +46,19 @@ def long_steps(config, leaf_seconds=LEAF_SECONDS):
 def very_long_steps(file):
     """A step lasts for several heartbeats, so the leader ends some early for a leaver."""
     long_steps(file, 3 * LEAF_SECONDS)
+
+
+def fleet_step(config):
+    """A small job takes the fleet's step. Its leaves take a while, so faults land within steps."""
+    from samebits.fleet.compute.stream import Stream
+    from tests.fleet import switch
+
+    def begin_slowly(*arguments, begin=Stream.begin_leaf):
+        time.sleep(FLEET_LEAF_SECONDS)
+        begin(*arguments)
+
+    switch.turn_on()
+    Stream.begin_leaf = begin_slowly
 
 
 def upload_turns(_):

@@ -1,5 +1,7 @@
 """Jobs that differ in all that could matter. Each can be split 1, 2 or 4 ways."""
 
+import re
+
 import numpy as np
 
 COMMON = """
@@ -214,7 +216,7 @@ def write_hybrid(folder):
     transformers.Qwen3NextForCausalLM(config).save_pretrained(folder)
 
 
-def write_job(folder, name, random):
+def write_job(folder, name, random, takes_fleet_step=False):
     """The path of a config for the job `name`."""
     numbers = np.random.default_rng(random.getrandbits(32))
     width = 97 if name == "padded" else 17
@@ -225,7 +227,12 @@ def write_job(folder, name, random):
     if name in ("hybrid", "padded"):
         write_hybrid(folder / "hybrid")
     batch, seed = random.choice(BATCHES.get(name, [7, 12, 15])), random.randrange(1000)
-    precision, more = random.choice(RECIPES.get(name, [("fp32", ""), ("bf16", "")]))
+    recipes = RECIPES.get(name, [("fp32", ""), ("bf16", "")])
+    text = (JOBS | LARGE_JOBS | SCRIPTS)[name]
+    if takes_fleet_step:
+        recipes = [each for each in recipes if "delay" in each[1]] or RECIPES["late"]
+        text = re.sub(r"(, )?held_out ?= ?\d+|eval = .*", "", text)
+    precision, more = random.choice(recipes)
     common = COMMON.format(batch=batch, seed=seed, precision=precision, more=more)
-    (folder / "job.toml").write_text((JOBS | LARGE_JOBS | SCRIPTS)[name] + common)
+    (folder / "job.toml").write_text(text + common)
     return folder / "job.toml"

@@ -13,7 +13,7 @@ from tests.cluster.real import agent_of
 from tests.promises.bad import environment
 from tests.promises.fleet import Fleet
 from tests.promises.recorder import SAMEBITS
-from tests.promises.storm import MACHINES, PARTS
+from tests.promises.storm import MACHINES
 
 HOSTNAME = f"host{MACHINES}"
 # A host may be left with no rows. A core whose products are wrong then shows that only in a redo.
@@ -35,6 +35,8 @@ class Miscomputing(Fleet):
         self._core, self._names = folder / "core", count()
         self._errors = self._core.with_suffix(".errors")
         self._program = ["env", *environment(self._core, "miscompute"), *SAMEBITS]
+        if self.takes_fleet_step:  # Its rechecks are in lockstep, and so need the first fault too.
+            self._program[1:1] = environment(self._core, "miscompute_in_a_fleet")
         if store == "bucket":
             script = f'hostname {HOSTNAME}; exec "$@"'
             self._program[:0] = ["unshare", "--uts", "sh", "-ec", script, "sh"]
@@ -147,9 +149,9 @@ class Miscomputing(Fleet):
             kinds, weights = ["kill", "pause", "cut", "all", "stop"], [6, 4, 3, 1, 1]
             match self.random.choices(kinds, weights)[0]:
                 case "kill":
-                    self._strike(SIGKILL, self.random.choice(PARTS))
+                    self._strike(SIGKILL, self.random.choice(self.parts))
                 case "pause":
-                    self._strike(SIGSTOP, self.random.choice(PARTS), seconds)
+                    self._strike(SIGSTOP, self.random.choice(self.parts), seconds)
                 case "cut" if self.network:
                     self._cut(seconds)
                 case "all":

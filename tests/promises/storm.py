@@ -61,6 +61,7 @@ class Storm(Recorder):
     machines, victims = MACHINES, ("host",)
     mismatches = tuple(MISMATCHES)
     conditions = ()
+    parts, takes_fleet_step = tuple(PARTS), False
     script = None  # that makes the job in Python
 
     def __init__(self, folder, seed, store, timeout, large=None):
@@ -68,7 +69,7 @@ class Storm(Recorder):
         self.folder, self.store, self.timeout, self.large = folder, store, timeout, large
         self.random, self._choice = random.Random(seed), random.Random(seed).choice
         job = large or list(JOBS)[seed % len(JOBS)]
-        self.config = write_job(folder, job, self.random)
+        self.config = write_job(folder, job, self.random, self.takes_fleet_step)
         # After a rewind a calm may have to redo that many steps, and on slow links each takes 1 s.
         keep_every = KEEP_EVERY // 5 if large in (*LINKS, "uneven") else KEEP_EVERY
         self.settings = {"cluster.timeout": timeout, "checkpoint.keep_every": keep_every}
@@ -79,6 +80,7 @@ class Storm(Recorder):
         self._shapes = HOSTS.get(large, {})
         self._undo, self._machines, self._over = [], {}, threading.Event()
         facts = {"config": self.config.read_text(), "keep": KEEP, "keep_every": keep_every}
+        facts["fleet"] = self.takes_fleet_step
         self.note("job", name=job, store=store, seed=seed, settings=self.settings, **facts)
 
     def run(self, seconds, rounds=()):
@@ -347,12 +349,18 @@ class Storm(Recorder):
 
     def _open(self):
         self.note("round", name="refusals")
-        # A feed needs a host that holds the whole model.
-        both = {"min_hosts": 2, "ranks": 2, "tp": 2 if self.large == "fed" else 4}
         self._ended([self._host("misfit", "3 ranks", ranks=3, tp=3) for _ in range(2)])
         seeds = [{}, {"train.seed": 1000}]
-        self._ended([self._host("misfit", "train.seed", seed, **both) for seed in seeds])
-        self._host(**both), self._host(**both)  # one TP group, across two hosts
+        self._ended([self._host("misfit", "train.seed", seed, **self._pair) for seed in seeds])
+        self._begin()
+
+    @property
+    def _pair(self):
+        """One TP group, across two hosts. But a feed needs a host that holds the whole model."""
+        return {"min_hosts": 2, "ranks": 2, "tp": 2 if self.large == "fed" else 4}
+
+    def _begin(self):
+        self._host(**self._pair), self._host(**self._pair)
         self._calm(least=2)
         if self.large == "crowd":
             for tp in self.random.sample([1, 2], 2):  # All hosts must have the same.
@@ -373,7 +381,10 @@ class Storm(Recorder):
     def _rough(self):
         """Faults that overlap each other, and the recoveries from them."""
         for _ in range(self.random.randint(3, 7)):
-            part, seconds = self.random.choice(PARTS), self.random.uniform(0.2, 2.2) * self.timeout
+            part, seconds = (
+                self.random.choice(self.parts),
+                self.random.uniform(0.2, 2.2) * self.timeout,
+            )
             kinds = ["kill", "pause", "signal", "join", "cut", "store", "everything", "misfit"]
             match self.random.choices(kinds, [6, 5, 2, 3, 5 * bool(self.network), 2, 1, 1])[0]:
                 case "kill":
@@ -440,12 +451,12 @@ class Storm(Recorder):
             self._host(), self._host()
         self._until(begun, "a generation to begin", pause=0.002)
         number = self.random.choice([SIGKILL, SIGKILL, SIGSTOP, SIGTERM])
-        part = "launcher" if number == SIGTERM else self.random.choice(PARTS)
+        part = "launcher" if number == SIGTERM else self.random.choice(self.parts)
         self._strike(number, part, 1.5 * self.timeout if number == SIGSTOP else None)
 
     def _gentle(self):
         """What must lose no step: a short pause or cut, a refused host, a join, and SIGTERM."""
-        self._strike(SIGSTOP, self.random.choice(PARTS), self.timeout / 5)
+        self._strike(SIGSTOP, self.random.choice(self.parts), self.timeout / 5)
         self._mend()
         self._ended([self._misfit()])
         if self.network:
@@ -742,6 +753,8 @@ class Storm(Recorder):
             return [
                 f"frozen/{shard['checksum']}.shard"
                 if shard.get("frozen")
+                else f"{folder}/{shard['rank']:05}-{shard['part']:03}-{shard['checksum']}.shard"
+                if shard.get("by_checksum")
                 else f"{folder}/rank-{shard['rank']:05}-{shard['part']:03}.shard"
                 for shard in shards
             ]

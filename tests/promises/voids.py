@@ -40,6 +40,8 @@ class Ledger:
                     exposed = self.hostname in [host.get("hostname") for host in entry["hosts"]]
                     inherited = bool(wrong) and wrong[0] <= began
                     saves += [entry["checkpoint"]] * bool(entry.get("revived"))
+                case "members":
+                    exposed = self.hostname in [host.get("hostname") for host in entry["hosts"]]
                 case "steps":
                     tainted = inherited or (exposed and self.in_a_spell(entry["index"]))
                     tainted |= history.is_fed  # A rewound step gets other rewards.
@@ -325,6 +327,9 @@ def a_barred_host_stays_out(history):
                 yield f"the barred {sorted(back)} took part in generation {entry['number']}"
             if doubted & set(names) and len(names) < JUDGES:
                 yield f"generation {entry['number']} has a host in doubt, and no third to judge"
+        named = {host.get("hostname") for host in entry.get("hosts", ())}
+        if entry["type"] == "members" and barred & named:
+            yield f"the barred {sorted(barred & named)} joined in entry {entry['index']}"
 
 
 def a_void_leaves_no_wrong_step(history):
@@ -333,10 +338,11 @@ def a_void_leaves_no_wrong_step(history):
     present = False
     for entry in history.entries:
         wrong = ledger.heads[entry["hash"]]["wrong"]
-        if entry["type"] == "generation":
+        if entry["type"] in ("generation", "members"):
             present = ledger.hostname in [host.get("hostname") for host in entry["hosts"]]
             if present and (not own or cleared - own > REMEMBERED):  # It is as good as new.
-                own = max(cleared, (entry["checkpoint"] or {"step": 0})["step"])
+                began = entry.get("checkpoint", ledger.heads[entry["hash"]]) or {"step": 0}
+                own = max(cleared, began["step"])
         if step := (entry.get("passed") or {}).get("cleared"):
             cleared, own = step, step if present else own
         if entry["type"] == "rewound":

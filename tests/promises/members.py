@@ -1,0 +1,121 @@
+"""The promises of the fleet's step in docs/reference/protocol.md, as pure tests of a record."""
+
+import json
+from collections import Counter
+
+OPEN_STEPS = 2
+
+
+def lineups(history):
+    """Each entry, after the last `generation` and the last entry that named hosts."""
+    generation = lineup = {}
+    for entry in history.entries:
+        generation = entry if entry["type"] == "generation" else generation
+        lineup = entry if entry["type"] in ("generation", "members") else lineup
+        yield generation, lineup, entry
+
+
+def fleets(history):
+    """For each generation that takes the fleet's step, the one in which its processes began."""
+    return {e["number"]: e["fleet"] for e in history.logged("generation") if "fleet" in e}
+
+
+def at_work(lineup):
+    return {host["name"] for host in lineup["hosts"] if host.get("address")}
+
+
+def a_change_of_hosts_ends_no_process_of_another(history):
+    """Nor does the loss of the leader."""
+    for host in history.of["processes"]:
+        if not host["struck"] and (host["before"] != host["after"] or not host["before"]):
+            change = f"{host['before']} became {host['after']}"
+            yield f"client {host['client']} was spared at {host['began']:.1f} s, but {change}"
+
+
+def the_log_names_every_author(history):
+    """Invariant 3: a host that has gone stays named until both open steps are committed."""
+    step, owed, last = 0, {}, {"hosts": []}
+    for generation, lineup, entry in lineups(history):
+        where = f"entry {entry['index']}"
+        if entry["type"] == "members" and (
+            "fleet" not in generation or entry["generation"] != generation["number"]
+        ):
+            yield f"{where} changes the hosts of no live fleet"
+        if entry is generation and entry.get("fleet") in (None, entry["number"]):
+            step, owed, last = (entry["checkpoint"] or {"step": 0})["step"], {}, entry
+        elif entry is lineup:
+            owed |= dict.fromkeys(at_work(last) - at_work(entry), step + OPEN_STEPS)
+            named, last = {host["name"] for host in entry["hosts"]}, entry
+            if early := [name for name, due in owed.items() if step < due and name not in named]:
+                yield f"{where} drops {early} while their steps are open"
+        elif entry["type"] == "steps" and "fleet" in generation:
+            step = entry["records"][-1]["step"]
+            for record in entry["records"]:
+                if {len(record["rows"]), len(record["compute"])} != {len(lineup["hosts"])}:
+                    yield f"step {record['step']} has the rows {record['rows']} of other hosts"
+
+
+def a_fleet_outlives_only_its_leader(history):
+    """Invariant 4: it goes on after no void, rewind, amendment or end."""
+    fleet = None
+    for entry in history.entries:
+        if entry["type"] in ("rewound", "ended"):
+            fleet = None
+        elif entry["type"] == "generation":
+            if entry.get("fleet") not in (None, entry["number"], fleet):
+                yield f"generation {entry['number']} goes on with the fleet {entry['fleet']}"
+            fleet = entry.get("fleet")
+
+
+def every_step_is_saved_before_the_next(history):
+    """Invariant 2. So a fleet logs a step again only if it was lost before its increment."""
+    unsaved = None
+    for generation, _, entry in lineups(history):
+        if entry is generation or (
+            entry["type"] == "saved" and entry["checkpoint"]["step"] == unsaved
+        ):
+            unsaved = None
+        elif entry["type"] == "steps" and "fleet" in generation:
+            if unsaved or len(entry["records"]) > 1:
+                yield f"entry {entry['index']} commits a step before the last one is saved"
+            unsaved = entry["records"][-1]["step"]
+
+
+def kept_time_is_no_more_than_has_passed(history):
+    for call in history.calls("status") if history.job.get("fleet") else ():
+        times = (json.loads(call["lines"][0])["last"] or {}).get("times") or [0]
+        if min(times) < 0 or times[0] > call["at"]:
+            yield f"`status` at {call['at']:.1f} s has the times {times}"
+
+
+def the_storm_met_a_fleet(history):
+    """No promise, but a storm in lockstep would pass all the others."""
+    if history.job.get("fleet") and not (steps(history) and history.logged("members")):
+        yield "no fleet both trained and changed its hosts"
+
+
+def steps(history):
+    numbers = fleets(history)
+    return sum(len(e["records"]) for e in history.logged("steps") if e["generation"] in numbers)
+
+
+def summary(history):
+    if not (numbers := fleets(history)):
+        return ""
+    spared = Counter(not host["struck"] for host in history.of["processes"])[True]
+    waits = ", ".join(f"{e['seconds']:.0f} s ({e['despite']})" for e in history.of["went on"])
+    return (
+        f"\n{len(set(numbers.values()))} fleets took {steps(history)} steps under {len(numbers)} "
+        f"leaders, with {len(history.logged('members'))} changes of hosts. Hosts were spared "
+        f"{spared} times. From a lasting fault to four more steps: {waits or 'none'}."
+    )
+
+
+PROMISES = [
+    a_change_of_hosts_ends_no_process_of_another,
+    the_log_names_every_author,
+    a_fleet_outlives_only_its_leader,
+    every_step_is_saved_before_the_next,
+    kept_time_is_no_more_than_has_passed,
+    the_storm_met_a_fleet,
+]
