@@ -121,7 +121,8 @@ def every_step_equals_the_reference(history):
     """
     rows = [(f"client {e['client']}", e) for e in history.said if e["event"] == "Step"]
     rows += [("the log", r) for entry in history.logged("steps") for r in entry["records"]]
-    rows += [("a checkpoint", entry["checkpoint"]) for entry in history.logged("saved")]
+    saves = (entry["checkpoint"] for entry in history.logged("saved"))
+    rows += [("a checkpoint", each) for each in saves if not members.is_first_base(each)]
     rows += [("a copy", parse(line)) for c in history.calls("copy's log") for line in c["lines"]]
     rows = [(where, row, 0) for where, row in rows]
     lines = {line: call["began"] for call in history.calls("log") for line in call["lines"]}
@@ -164,6 +165,8 @@ def only_what_is_committed_is_shown(history):
     saves = {0, *(entry["checkpoint"]["step"] for entry in history.logged("saved"))}
     # Only a host with no work can be out for a while, miss steps, and return to its generation.
     idle = {e["number"]: e["layout"]["ranks"].count(0) for e in history.logged("generation")}
+    heads = history.ledger.heads
+    joins = {(e["generation"], heads[e["hash"]]["step"]) for e in history.logged("members")}
     places, behind, rechecks = {}, defaultdict(set), voids.rechecks(history)
     for line in history.said:
         who, event = line["client"], line["event"]
@@ -172,7 +175,7 @@ def only_what_is_committed_is_shown(history):
             if line["generation"] in rechecks:  # Its entry names the checkpoint to train from.
                 if line["step"] >= rechecks[line["generation"]]:
                     yield f"client {who} saw a recheck begin after its steps: {line['text']}"
-            elif starts.get(line["generation"]) != line["step"]:
+            elif starts.get(line["generation"]) != line["step"] and places[who] not in joins:
                 yield f"client {who} saw a start that isn't in the log: {line['text']}"
         elif event == "Step":
             generation, before = places.get(who, (None, None))
@@ -276,7 +279,7 @@ def resumes_use_the_last_sound_checkpoint(history):
     for entry in history.entries:
         where = f"entry {entry['index']}"
         match entry["type"]:
-            case "saved":
+            case "saved" if not members.is_first_base(entry["checkpoint"]):
                 new = identity(entry["checkpoint"])
                 later = [c for c in kept if c[0] == new[0] and c[1] > new[1]]
                 if any(new[2] or not c[2] for c in later):
@@ -483,6 +486,8 @@ def the_store_holds_what_the_log_says(history):
     chains = parts(history)
     readable = [e["checkpoint"] for e in history.logged("saved")]
     readable = [each for each in readable if folder(each) not in retired]
+    bases = [each for each in readable if members.is_first_base(each)]
+    readable, retired = [x for x in readable if x not in bases], retired | set(map(folder, bases))
     retired -= {folder(part) for each in readable for part in chains[identity(each)]}
     retired |= voided & {each["folder"] for each in history.of["deleted"]}  # by the user
     planted = {fault["file"].partition("/")[2] for fault in history.damaged.values()}
@@ -577,7 +582,7 @@ def a_bad_host_is_named_and_no_other(history):
         if fault["how"] != "hangs":  # A hang is found by leaving sound hosts out too.
             known = set()
             for call in history.calls("status"):
-                outs = parse(call["lines"][0])["generations"][-1:]
+                outs = filter(None, [parse(call["lines"][0])["current"]])
                 names = {out["name"] for each in outs for out in each["quarantined"]}
                 if call["at"] < began:
                     known = names

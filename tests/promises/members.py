@@ -20,6 +20,11 @@ def fleets(history):
     return {e["number"]: e["fleet"] for e in history.logged("generation") if "fleet" in e}
 
 
+def is_first_base(checkpoint):
+    """formats.md: a new run's initial state is only a base, and counts as no checkpoint."""
+    return checkpoint["step"] == 0 and checkpoint.get("interim")
+
+
 def at_work(lineup):
     return {host["name"] for host in lineup["hosts"] if host.get("address")}
 

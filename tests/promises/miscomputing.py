@@ -174,7 +174,7 @@ class Miscomputing(Fleet):
             self._bad_host()
         for _ in range(3 - len(self.running("host"))):
             self._host()
-        last = status.generations[-1]
+        last = status.current
         sound = all(host.hostname != HOSTNAME for host in last.hosts)
         return not bad and sound and (status.saved or 0) > last.step + last.redone
 

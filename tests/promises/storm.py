@@ -642,11 +642,11 @@ class Storm(Recorder):
 
         def saved():
             status = self._status()
-            hosts = status.generations[-1].hosts if status and status.generations else ()
+            hosts = status.current.hosts if status and status.current else ()
             fresh = complete(hosts) and status and (status.saved or 0) > before.step
             # `before` may be behind entries that an outage held back, so the redoing is asked for.
             # So is a step of the newest generation: a join makes the one before it save.
-            last = status.generations[-1] if fresh else None
+            last = status.current if fresh else None
             return status if last and status.saved >= last.step + max(last.redone, 1) else None
 
         status = self._until(saved, "new steps to be saved by all hosts")

@@ -11,19 +11,22 @@ def lay(folder):
 
     The rank that springs it appends its own id, and waits until the storm has removed the file.
     """
+    from samebits.fleet.compute.stream import Stream
+    from samebits.fleet.host.files import FileWriter
+    from samebits.fleet.host.update import Updater
     from samebits.store.checkpoints.snapshot import Snapshot
     from samebits.store.fed_rows import FedRows
     from samebits.training.compute.integer import IntegerCompute
     from samebits.training.compute.replica import Replica
     from samebits.zero.sharded_optimizer import ShardedOptimizer
 
-    def before(kind, method, moment):
+    def before(kind, method, moment, when=lambda *_: True):
         original, file = getattr(kind, method), Path(folder, moment)
 
         def trapped(*arguments, **named):
             with suppress(FileNotFoundError):
-                sprung = file.rename(f"{file}.{os.getpid()}")
-                while sprung.exists():
+                sprung = when(*arguments) and file.rename(f"{file}.{os.getpid()}")
+                while sprung and sprung.exists():
                     time.sleep(0.01)
             return original(*arguments, **named)
 
@@ -36,3 +39,8 @@ def lay(folder):
     before(Snapshot, "write", "a save")
     before(FedRows, "_write", "a feed")  # The function has returned.
     before(FedRows, "use", "its rows")  # They are stored.
+    # The same moments in the fleet's step, where the last two are the host process's
+    before(Stream, "begin_leaf", "step 1", lambda _, order, *more: order.step == 1)
+    before(Stream, "begin_leaf", "a pass")
+    before(Updater, "updated", "an update")
+    before(FileWriter, "write_state", "a save")

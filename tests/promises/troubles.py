@@ -95,7 +95,7 @@ class Troubles(Storm):
 
         def make_it_read(status):
             """A survivor may have all that it needs in memory, so other hosts are lost."""
-            last = status.generations[-1]
+            last = status.current
             has_it = pid in {agent_of(host.name) for host in last.hosts}
             has_trained = status.step > last.step + last.redone and last.generation not in spared
             if has_it and has_trained and len(last.hosts) > len(self.running("host")):
@@ -112,7 +112,7 @@ class Troubles(Storm):
             status = self._status()
             if status and illness == "misreads" and not early:
                 make_it_read(status)
-            names = [out.name for out in status.generations[-1].quarantined] if status else []
+            names = [out.name for out in status.current.quarantined] if status else []
             return bad.ended.is_set() or pid in map(agent_of, names)
 
         self._until(named, f"the host that {illness} to be left out")

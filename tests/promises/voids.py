@@ -5,6 +5,8 @@ import math
 import re
 from functools import cache
 
+from tests.promises import members
+
 REMEMBERED = 1000  # steps, for which a host that has left answers for its work
 JUDGES = 3
 OWED = 20  # right steps, which end a doubt about a machine
@@ -52,7 +54,7 @@ class Ledger:
                             steps.append([])
                             wrong += [record["step"]] * (record["digest"] != true.get("digest"))
                         steps[record["step"] - 1] += [record] * tainted
-                case "saved":
+                case "saved" if not members.is_first_base(entry["checkpoint"]):
                     saves.append(entry["checkpoint"])
                 case "retired":
                     saves = [each for each in saves if each not in entry["checkpoints"]]
