@@ -18,6 +18,7 @@ AIMS |= {"stateless_joiners": "stateless joiners", "old_authors": "old authors"}
 AIMS |= {"skipped_padding": "short passes", "slow_backups": "outrun backups"}
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
+MISSED = r"This host missed the steps after (\d+) and before (\d+)"
 SCREEN = {
     "Step": r"step (?P<step>\d+)/\d+  (?:skipped by train.skip, (?:at|with) )?"
     r"(?P<loss>loss \S+|no targets) .* digest (?P<digest>\w+)  saved (?P<saved>\d+)",
@@ -165,6 +166,9 @@ def only_what_is_committed_is_shown(history):
     saves = {0, *(entry["checkpoint"]["step"] for entry in history.logged("saved"))}
     # Only a host with no work can be out for a while, miss steps, and return to its generation.
     idle = {e["number"]: e["layout"]["ranks"].count(0) for e in history.logged("generation")}
+    told_of = ((e["client"], re.search(MISSED, e["text"])) for e in history.of["line"])
+    gaps = {(who, *map(int, said.groups())) for who, said in told_of if said}
+    gaps = {gap for gap in gaps if members.was_away(history, *gap[1:])}
     heads = history.ledger.heads
     joins = {(e["generation"], heads[e["hash"]]["step"]) for e in history.logged("members")}
     places, behind, rechecks = {}, defaultdict(set), voids.rechecks(history)
@@ -182,7 +186,7 @@ def only_what_is_committed_is_shown(history):
             places[who] = generation, line["step"]
             if places[who] not in steps:
                 yield f"client {who} saw step {line['step']}, which {generation=} never logged"
-            elif line["step"] != before + 1:
+            elif line["step"] != before + 1 and (who, before, line["step"]) not in gaps:
                 behind[generation].add(who)
                 if line["step"] <= before or len(behind[generation]) > idle[generation]:
                     yield f"client {who} saw step {line['step']} after {before} in {generation=}"
@@ -647,7 +651,8 @@ def each_round_did_its_work(history):
         yield "no step ran on several hosts with several replicas"
     if history.job["name"] == "uneven" and not ended_with_moved_rows(history):
         yield "no generation ended after rows had moved"
-    if history.job["name"] in ("staged", "experts") and not staged(history):
+    has_stages = history.job["name"] in ("staged", "experts") and not history.job.get("fleet")
+    if has_stages and not staged(history):
         yield "no step ran in stages"
     if history.job["name"] == "recipes":
         for mechanism in ("held", "muon"):

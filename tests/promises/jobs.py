@@ -230,7 +230,7 @@ def write_job(folder, name, random, takes_fleet_step=False):
     recipes = RECIPES.get(name, [("fp32", ""), ("bf16", "")])
     text = (JOBS | LARGE_JOBS | SCRIPTS)[name]
     if takes_fleet_step:
-        recipes = [each for each in recipes if "delay" in each[1]] or RECIPES["late"]
+        recipes = [each for each in RECIPES.get(name, EITHER) if "delay" in each[1]] or EITHER[1::2]
         text = re.sub(r"(, )?held_out ?= ?\d+|eval = .*", "", text)
     precision, more = random.choice(recipes)
     common = COMMON.format(batch=batch, seed=seed, precision=precision, more=more)

@@ -29,6 +29,15 @@ def at_work(lineup):
     return {host["name"] for host in lineup["hosts"] if host.get("address")}
 
 
+def was_away(history, after, before):
+    """Whether the log has a host as gone from a fleet between those steps."""
+    for _, lineup, entry in lineups(history):
+        is_between = any(after < each["step"] <= before for each in entry.get("records", ()))
+        if is_between and len(at_work(lineup)) < len(lineup["hosts"]):
+            return True
+    return False
+
+
 def a_change_of_hosts_ends_no_process_of_another(history):
     """Nor does the loss of the leader."""
     for host in history.of["processes"]:
@@ -53,8 +62,9 @@ def the_log_names_every_author(history):
             named, last = {host["name"] for host in entry["hosts"]}, entry
             if early := [name for name, due in owed.items() if step < due and name not in named]:
                 yield f"{where} drops {early} while their steps are open"
+        elif entry["type"] == "saved":
+            step = max(step, entry["checkpoint"]["step"])
         elif entry["type"] == "steps" and "fleet" in generation:
-            step = entry["records"][-1]["step"]
             for record in entry["records"]:
                 if {len(record["rows"]), len(record["compute"])} != {len(lineup["hosts"])}:
                     yield f"step {record['step']} has the rows {record['rows']} of other hosts"

@@ -7,9 +7,10 @@ from contextlib import ExitStack
 import pytest
 
 from samebits.store import open_store
-from tests.promises import check, voids
+from tests.promises import check, members, voids
 from tests.promises.backups import Backups
 from tests.promises.miscomputing import Miscomputing
+from tests.promises.outliving import Outliving
 from tests.promises.steering import Steering
 from tests.promises.stores import Bucket
 from tests.promises.storm import Storm
@@ -80,6 +81,15 @@ def test_experts_in_stages_keep_the_promises_and_their_copies_go_on_to_the_same_
     record = storm.run(0, ["mix", "ambush", "restore"])
     assert check.broken_promises(record) == []
     assert missed_by_the_check(record, BACKUP_DOCTORS) == []
+
+
+@pytest.mark.slow
+@pytest.mark.starts_first
+def test_a_fleet_keeps_the_promises_and_its_survivors_processes(tmp_path):
+    rounds = ["lose_the_leader", "cut_racks", "give_notice", "rough"]
+    record = Outliving(tmp_path, 1, "directory", TIMEOUT).run(0, rounds)
+    assert check.broken_promises(record) == []
+    assert missed_by_the_check(record, FLEET_DOCTORS) == []
 
 
 def missed_by_the_check(record, doctors):
@@ -452,4 +462,29 @@ TROUBLE_DOCTORS = [
     (edit_entry("retired", lambda all: all[0].update(damage="x")), FILES, "went without"),
     (edit("copy's log", list.pop), COPY, "didn't end at step"),
     (edit("copy's log", lambda rows: rows[-1].update(digest="")), BITS, "a copy has another"),
+]
+
+
+def forget_who_has_gone(entries):
+    for entry in entries:
+        entry["hosts"] = [host for host in entry["hosts"] if host["address"]]
+
+
+FLEET_DOCTORS = [
+    (
+        put("processes", {}, after=[]),
+        members.a_change_of_hosts_ends_no_process_of_another,
+        "was spared",
+    ),
+    (edit_entry("members", forget_who_has_gone), members.the_log_names_every_author, "are open"),
+    (
+        edit_entry("generation", lambda entries: entries[-1].update(fleet=1)),
+        members.a_fleet_outlives_only_its_leader,
+        "goes on with the fleet 1",
+    ),
+    (
+        edit_entry("saved", lambda entries: [each.update(type="lost") for each in entries]),
+        members.every_step_is_saved_before_the_next,
+        "before the last one is saved",
+    ),
 ]

@@ -327,6 +327,9 @@ class News:
                 )
             case Committed() if news.generation == self._generation:
                 for record in news.records:
+                    if record.step > self.step + 1:
+                        missed = f"the steps after {self.step} and before {record.step}"
+                        self._on_event(Notice(f"This host missed {missed}. The log has them."))
                     if record.step > self.step:
                         self.step = record.step
                         self._on_event(record)
