@@ -27,3 +27,39 @@ The step was off until someone who wrote none of it had used it under faults. `p
 These are promised too, but a record of small jobs can't show them: that a change holds up no other host's passes, that only the lost
 hosts' shards move, that no rebuild begins again, that no step waits for a full save, and that other jobs are no slower.
 Jobs with held-out data don't take the step.
+
+## What ran
+
+Four cores ran up to six storms at once, beside CI. The load was over 100, so these are no timings.
+
+| Seed | Store | Job and rounds | Faults | Steps in fleets |
+|--:|---|---|--:|--:|
+| 1 | directory | tied weights, skipped steps; the leader, a cut link | 13 | 104 |
+| 3 | directory | experts; pauses, racks, half the hosts, `prune`, damage, Ctrl-C, a full disk | 30 | 211 |
+| 4 | directory | a wrong machine, readmitted three times | 21 | 288 |
+| 5 | MinIO | amendments, aimed faults, outages, a forgotten file | 24 | 417 |
+| 6 | directory | a run of 0.6.0, whose hosts are replaced | 22 | 44 |
+| 7 | directory | LoRA; backups, mixed copies, damaged frozen weights | 37 | 1,526 |
+| 8 | directory | bad hosts, strangers and live readers | 21 | 594 |
+| 9 | ext4 | slow links; pauses, cuts, a slow host | 42 | 225 |
+
+No step differed from the reference, except one of the wrong machine's, which was voided. No spared host's processes ended.
+A storm with a wrong machine on MinIO (seed 12) was stopped unjudged, to free the cores.
+
+## What it found
+
+- **A flapping host was never left out** (seed 8). Only lockstep's monitor used `Stalls`. In the simulator, a host that sleeps 6 s in 7 with a
+  time-out of 8 s left the fleet 15% of its speed over 80 s. With `Stalls` it keeps 50%. The default time-out hid this, since its shorter silence limit drops such a host.
+- **A host that returned skipped steps in silence** (seed 3). In lockstep a new `Started` shows the gap, but a fleet stays in its generation. Now a notice names it.
+- **A generation's cause didn't name the lost file** (seed 5), as it does in lockstep. Now it does.
+- In seed 8, one `status` took 67 s, and by then a hung host's term of 32 s was over. The log has the term. The load is the likely cause, but that wasn't shown.
+
+## Wrong guesses in the check
+
+- It first counted a gone host's two open steps from the last `steps` entry. A step is committed by its increment, and the `members` entry may queue behind that.
+  So the log alone bounds this only to within a step. The simulator has the exact invariant.
+- `status.generations[-1].hosts` are those that a generation began with. A fleet's present hosts are in `status.current`.
+
+## Not tried
+
+Local disks that fail or are damaged, a restore under running hosts, clouds' notices, more than six hosts, and cuts while the store is a bucket.

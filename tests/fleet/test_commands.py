@@ -109,7 +109,8 @@ def test_a_lost_file_is_made_up_for_while_all_processes_go_on(run):
     hosts = run.begin(2)
     run.wait(lambda: run.state.latest, "an increment")
     before, store = processes_of(*hosts), open_store(run.url)
-    while "the store had lost a file" not in run.causes:  # A new base may just have come.
+    # A new base may just have come.
+    while not any("the store had lost a file" in x and ".shard" in x for x in run.causes):
         folder = run.state.latest.folder
         for name in [name for name in store.files(folder) if name.endswith(".shard")][:1]:
             store.delete(f"{folder}/{name}")

@@ -58,7 +58,8 @@ def the_log_names_every_author(history):
         if entry is generation and entry.get("fleet") in (None, entry["number"]):
             step, owed, last = (entry["checkpoint"] or {"step": 0})["step"], {}, entry
         elif entry is lineup:
-            owed |= dict.fromkeys(at_work(last) - at_work(entry), step + OPEN_STEPS)
+            # It may have gone while the last increment was on its way to the log.
+            owed |= dict.fromkeys(at_work(last) - at_work(entry), step - 1 + OPEN_STEPS)
             named, last = {host["name"] for host in entry["hosts"]}, entry
             if early := [name for name, due in owed.items() if step < due and name not in named]:
                 yield f"{where} drops {early} while their steps are open"

@@ -2,9 +2,9 @@
 
 from collections import defaultdict, deque
 
-from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.membership import Membership
+from samebits.cluster.protocol.tracker import Tracker
 
 # A host is flapping if, within the window, it was silent so many times, for so long in all.
 WINDOW = 4.0  # time-outs
@@ -20,7 +20,7 @@ class Stalls:
     Each counts only time that it was awake for, so a job that is suspended whole suspects nobody.
     """
 
-    def __init__(self, context: Context, membership: Membership, tracker: CommitTracker) -> None:
+    def __init__(self, context: Context, membership: Membership, tracker: Tracker) -> None:
         self._context, self._membership, self._tracker = context, membership, tracker
         self._began = context.clock
         self._seen: dict[str, tuple[float, float]] = {}

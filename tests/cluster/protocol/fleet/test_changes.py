@@ -236,3 +236,15 @@ def test_a_host_that_loses_the_store_is_left_out_alone():
     go_on(world, 3, seconds=3 * TIMEOUT)
     assert host.name not in world.promises.at_work
     assert (fleets(world), restarted(world)) == ([1], set())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("role", ["leader", "owner"])
+def test_a_flapping_host_is_left_out_and_the_fleet_keeps_most_of_its_speed(role):
+    world = training(4, timeout=8)
+    rate, first, began = 6 / go_on(world, 6), world.promises.step, world.now
+    bad = world.leader if role == "leader" else an_owner(world)
+    schedules.flap(world, bad, 6, 1)
+    world.run(80)
+    assert "kept falling silent" in notices(bad) and restarted(world) <= {bad.name}
+    assert world.promises.step - first > 0.4 * rate * (world.now - began)

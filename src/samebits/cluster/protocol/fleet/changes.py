@@ -17,6 +17,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.placement import has_judges
 from samebits.cluster.protocol.plans import Peer
 from samebits.cluster.protocol.requests import ChooseLayout
+from samebits.cluster.protocol.stalls import Stalls
 from samebits.fleet.messages import Member
 from samebits.fleet.shape import Shape
 from samebits.fleet.table.hosts import FleetHost
@@ -45,6 +46,7 @@ class Changes:
         if len(new := self._newcomers(members.working)) < len(members.working):
             self._joiners = new
         self._store_back_at = -math.inf
+        self._stalls, self._stepped_at = Stalls(context, membership, tracker), tracker.stepped_at
 
     @property
     def staying(self) -> list[str]:
@@ -129,11 +131,17 @@ class Changes:
     def leave_out_laggards(self) -> list[str]:
         """Quarantines them, as far as the job can spare them."""
         context, tracker = self._context, self._tracker
+        if tracker.stepped_at > self._stepped_at:
+            self._stalls.on_step(tracker.stepped_at - self._stepped_at)
+            self._stepped_at = tracker.stepped_at
+        reason = "kept falling silent and holding up training"
+        flapping = dict.fromkeys(self._stalls.flapping(), reason)
         if context.lacks_store:
             self._store_back_at = context.now
         if context.now < self._store_back_at + context.timeout + tracker.longest_step:
             return []  # Every owner stands still in an outage, and must then catch up.
-        named = {x: why for x, why in tracker.laggards().items() if x in self._members.working}
+        laggards = tracker.laggards() | flapping
+        named = {x: why for x, why in laggards.items() if x in self._members.working}
         names = list(named)[: max(self._spare, 0)]
         for name in names:
             reason = named[name]

@@ -88,7 +88,7 @@ class FleetMonitor:
         if is_lost and self.running and not (tracker.has_lost_a_file or tracker.is_broken):
             tracker.is_broken = True
             self._membership.tell_all(m.Notice(f"{failure.text} A full save follows."))
-            self._end("the store had lost a file", keeps_the_fleet=True)
+            self._end(f"the store had lost a file: {failure.text}", keeps_the_fleet=True)
             return True
         tracker.failure = None if is_lost else failure
         self._own_troubles[""] = m.Trouble(tracker.plan.generation, "error", failure)
