@@ -54,6 +54,8 @@ A storm with a wrong machine on MinIO (seed 12) was stopped unjudged, to free th
 - **A generation's cause didn't name the lost file** (seed 5), as it does in lockstep. Now it does.
 - In seed 8, one `status` took 67 s, and by then a hung host's term of 32 s was over. The log has the term. The load is the likely cause, but that wasn't shown.
 
+After the fixes, the round with a flapping host (seed 8) and the one with two racks (seed 3) were played again, and broke no promise.
+
 ## Wrong guesses in the check
 
 - It first counted a gone host's two open steps from the last `steps` entry. A step is committed by its increment, and the `members` entry may queue behind that.
