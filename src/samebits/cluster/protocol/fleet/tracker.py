@@ -119,9 +119,12 @@ class FleetTracker(Tracker):
         self._unfinished.pop(host, None)
 
     def laggards(self) -> dict[str, str]:
-        """The hosts to leave out, and why. Backups hide one whose ranks hang from the table."""
+        """The hosts to leave out, and why. Backups hide one whose ranks hang from the table.
+
+        A host names its own hung pass after one watchdog. That says more, so it gets the time to.
+        """
         now, watchdog = self._context.now, self._context.setup.settings.cluster.watchdog
-        since = self.stepped_at - watchdog - IDLE_STEPS * self.longest_step
+        since = self.stepped_at - 2 * watchdog - IDLE_STEPS * self.longest_step
         idle = (name for name in self.workers if self._able_at.setdefault(name, now) < since)
         return dict.fromkeys(idle, "computed no leaf") | self.table.to_drop()
 
