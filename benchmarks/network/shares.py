@@ -24,7 +24,7 @@ from samebits.store.log.entries import Entry, Generation, Members, Saved, Steps
 from samebits.store.log.loading import Loading
 
 Event = dict[str, Any]
-CPU = ("passes", "owner", "transfers", "outside", "stolen", "idle")
+CPU = ("passes", "owner", "transfers", "outside", "stolen", "disk", "idle")
 SETTLING_STEPS = 2  # after a fault, which count towards its cost
 FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 

@@ -30,7 +30,8 @@ if TYPE_CHECKING:
 
 TARGET = Path(__file__).parents[1] / "target.toml"
 BY_HOST = ("compute", "rows", "hosts")  # The log has these, and in a large job they are long.
-_TICKS = os.sysconf("SC_CLK_TCK")
+SAMPLE_SECONDS = 2.0
+TICKS = os.sysconf("SC_CLK_TCK")
 
 
 def sent_by(interface: str) -> int:
@@ -69,10 +70,10 @@ def cpu_seconds() -> dict[str, float]:
     Of a rank's threads, the first is its owner side, and the busiest other is taken to run the
     passes. The rest code, send and save. On the fleet's step, the ranks only run and code passes,
     and the host process is the owner side, with all transfers. `outside` has agents, the kernel and
-    any tunnel.
+    any tunnel. A core that idles while it waits for the `disk` is counted apart.
     """
     whole = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
-    ticks = Counter(passes=0, owner=0, transfers=0, idle=whole[3] + whole[4], stolen=whole[7])
+    ticks = Counter(passes=0, owner=0, transfers=0, idle=whole[3], disk=whole[4], stolen=whole[7])
     names = {}
     for pid in family(os.getpid()):
         with suppress(OSError):  # It has ended.
@@ -80,20 +81,20 @@ def cpu_seconds() -> dict[str, float]:
     for pid, name in names.items():
         with suppress(OSError):
             if name == "sb-host":
-                ticks["owner"] += _ticks(Path(f"/proc/{pid}"))
+                ticks["owner"] += ticks_of(Path(f"/proc/{pid}"))
             elif name.startswith("sb-rank") and "sb-host" in names.values():
-                ticks["passes"] += _ticks(Path(f"/proc/{pid}"))
+                ticks["passes"] += ticks_of(Path(f"/proc/{pid}"))
             elif name.startswith("sb-rank"):
-                threads = {x.name: _ticks(x) for x in Path(f"/proc/{pid}/task").iterdir()}
+                threads = {x.name: ticks_of(x) for x in Path(f"/proc/{pid}/task").iterdir()}
                 owner = threads.pop(str(pid), 0)
                 passes = max(threads.values(), default=0)
-                rest = _ticks(Path(f"/proc/{pid}")) - owner - passes
+                rest = ticks_of(Path(f"/proc/{pid}")) - owner - passes
                 ticks.update(passes=passes, owner=owner, transfers=rest)
     ticks["outside"] = sum(whole) - ticks.total()
-    return {name: count / _TICKS for name, count in ticks.items()}
+    return {name: count / TICKS for name, count in ticks.items()}
 
 
-def _ticks(task: Path) -> int:
+def ticks_of(task: Path) -> int:
     with suppress(OSError):  # It has ended.
         return sum(map(int, (task / "stat").read_text().rpartition(")")[2].split()[11:13]))
     return 0
@@ -101,7 +102,19 @@ def _ticks(task: Path) -> int:
 
 def say(event: str, **facts: object) -> None:
     line = {"event": event, "host": socket.gethostname(), "time": round(time.time(), 2)}
-    print(json.dumps(line | facts), flush=True)
+    print(f"{json.dumps(line | facts)}\n", end="", flush=True)  # in one piece, as others print too
+
+
+def disk_bytes() -> list[int]:
+    """Those that the machine has read and written so far."""
+    counts = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return [1024 * int(counts[name]) for name in ("pgpgin", "pgpgout")]
+
+
+def say_samples(interface: str) -> None:
+    while True:
+        say("Sample", cpu=cpu_seconds(), sent=sent_by(interface), disk=disk_bytes())
+        time.sleep(SAMPLE_SECONDS)
 
 
 def say_log(log: "RunLog", first_entry: int = 0) -> None:
@@ -181,6 +194,7 @@ def solo(config: Path, ranks: int, seconds: float, whole: bool, overrides: Seque
 def join(config: Path, interface: str, last: int | None, linger: float, **arguments) -> None:
     """Train, and print each event with this host's bytes sent, peak memory and CPU time."""
     observer = Observer(interface, last, linger)
+    threading.Thread(target=say_samples, args=(interface,), daemon=True).start()
     samebits.join(config, address=interface, on_event=observer, **arguments)
 
 

@@ -1,0 +1,1 @@
+"""Where a fleet's time goes: each host records its timeline, and one report reads them all."""

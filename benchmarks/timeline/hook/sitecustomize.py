@@ -1,0 +1,5 @@
+"""With this folder on PYTHONPATH, each host process of a fleet prints its timeline."""
+
+from benchmarks.timeline import record
+
+record.install()
