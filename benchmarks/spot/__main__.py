@@ -44,7 +44,6 @@ LEAST_TIMEOUT = 3.0  # With less, a host whose one core is busy seems silent.
 @click.option("--compare/--no-compare", default=True, help="With the reference, at equal cost.")
 @click.option("--python", default=sys.executable, help="The hosts', for another release.")
 @click.option("--begun-by", help="The Python of a release that takes step 1, and so sets the spec.")
-@click.option("--fleet-step", is_flag=True, help="Turns on the fleet's step.")
 @click.option("--against", type=shares.FILE, help="The log.out of another run of the same spec.")
 @click.option("--reference", type=Path, help="A folder that keeps the reference's runs.")
 @click.option("--keep", type=Path, help="A new folder for the store and all outputs.")
@@ -61,7 +60,6 @@ def main(
     compare: bool,
     python: str,
     begun_by: str | None,
-    fleet_step: bool,
     against: Path | None,
     reference: Path | None,
     keep: Path | None,
@@ -89,7 +87,7 @@ def main(
     with tempfile.TemporaryDirectory() as scratch:
         folder = keep or Path(scratch)
         machines = len(plan) + hosts * lose_all
-        with SpotFleet(folder, machines, python, line, fleet_step, **rates) as fleet:
+        with SpotFleet(folder, machines, python, line, **rates) as fleet:
             if begun_by:
                 begin = [begun_by, "-m", "samebits", "train", config, f"--run={fleet.url}", *sets]
                 subprocess.run([*begin, "--until=1"], check=True, stdout=subprocess.DEVNULL)

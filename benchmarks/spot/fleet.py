@@ -17,7 +17,7 @@ from tests.cluster.network import Network
 from tests.store.servers import Minio
 
 PATIENCE = 1800.0
-SWITCH = Path(__file__).with_name("switch")
+QUICK_LEAVES = Path(__file__).with_name("quick_leaves")
 
 
 class SpotFleet(ExitStack):
@@ -32,7 +32,6 @@ class SpotFleet(ExitStack):
         machines: int,
         python: str,
         line: Sequence[str],
-        has_fleet_step: bool,
         link_rate: float,
         store_rate: float,
     ) -> None:
@@ -51,9 +50,7 @@ class SpotFleet(ExitStack):
         ip, port = listener.getsockname()
         endpoint = f"http://{ip}:{port}"
         names = {"AWS_ENDPOINT_URL": endpoint, "AWS_METADATA_ENDPOINT": endpoint, "NO_PROXY": ip}
-        if has_fleet_step:
-            names["PYTHONPATH"] = str(SWITCH)
-        self._environment = os.environ | names
+        self._environment = os.environ | names | {"PYTHONPATH": str(QUICK_LEAVES)}
         self.log = RunLog(open_store(self.url))
 
     def start(self, machine: int, cpu: int) -> None:

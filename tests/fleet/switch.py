@@ -5,6 +5,6 @@ from samebits.fleet import choice
 
 def turn_on(setattr=setattr):
     """Within a test's own process, pass `monkeypatch.setattr`."""
-    values = {"IS_READY": True, "FEWEST_HOSTS": 1, "SLOW_LEAF_FLOPS": 0, "FLOPS_A_VALUE": 0}
+    values = {"FEWEST_HOSTS": 1, "SLOW_LEAF_FLOPS": 0, "FLOPS_A_VALUE": 0}
     for name, value in values.items():
         setattr(choice, name, value)

@@ -6,7 +6,9 @@ from msgspec.structs import replace
 from samebits import Optimizer
 from samebits.config import Checkpoints, LayoutWishes, Settings, Trace
 from samebits.fleet import choice
+from samebits.job import load
 from samebits.layout.layout import HostShape
+from tests.cluster.real import ROOT
 from tests.fleet import switch
 from tests.training.harness import job_of, llama
 
@@ -27,10 +29,10 @@ def tiny_jobs(monkeypatch):
     switch.turn_on(monkeypatch.setattr)
 
 
-def test_no_job_takes_it_until_it_is_ready(tiny_jobs, monkeypatch):
-    assert serves()
-    monkeypatch.setattr(choice, "IS_READY", False)
-    assert not serves()
+def test_the_spot_fleets_job_takes_it_with_no_setting():
+    overrides = ["train.precision=int8-full", "train.gradients=integer", "train.delay=1"]
+    job, settings = load(ROOT / "benchmarks/target.toml", [*overrides, "optimizer.kind=muon"])
+    assert choice.serves(job, settings, 9 * [HostShape(8, 8, 30 << 30)], has_checkpoint=False)
 
 
 @pytest.mark.parametrize(
@@ -69,7 +71,6 @@ def test_most_hosts_must_have_the_memory(tiny_jobs):
 
 
 def test_only_slow_leaves_of_many_tokens_on_several_hosts_pay(monkeypatch):
-    monkeypatch.setattr(choice, "IS_READY", True)
     long = a_job(seq=1024)
     assert not serves(long)
     monkeypatch.setattr(choice, "SLOW_LEAF_FLOPS", 0)

@@ -14,10 +14,6 @@ from samebits.job.step_rows import RowReader
 from samebits.layout.layout import HostShape
 from samebits.spec import Spec
 
-# With it, a change of hosts ends no process. It is off until the step has passed an independent
-# check under faults, and only tests turn it on. See journal/fleet-leader.md.
-IS_READY = False
-
 FEWEST_HOSTS = 2  # A lone host has no change to outlive.
 SLOW_LEAF_FLOPS = 2e12  # about a second on a host, beside which a claim and a commit cost little
 FLOPS_A_VALUE = 6000  # of a leaf, for each value that it streams. Coding then adds under a fifth.
@@ -26,9 +22,7 @@ _MEMORY_BITS = 7  # that count of a host's memory, so that hosts of one kind get
 
 def serves(job: Job, settings: Settings, hosts: Sequence[HostShape], has_checkpoint: bool) -> bool:
     """Whether the job takes the fleet's step on these hosts. Most must have the memory for it."""
-    if not (
-        IS_READY and _can_take(job, settings, hosts, has_checkpoint) and _pays(job.spec, hosts)
-    ):
+    if not (_can_take(job, settings, hosts, has_checkpoint) and _pays(job.spec, hosts)):
         return False
     return 2 * sum(map(bool, shapes_for(job.spec, hosts, settings.layout))) > len(hosts)
 
