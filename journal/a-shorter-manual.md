@@ -12,8 +12,26 @@ The docs had 91,000 words, and a review asked for about 50,000. It also estimate
 | Drop the rare cases | No. Most rows of the guides' tables are a limit or an action that still holds, and has no other place. |
 | Cut what narrates a mechanism, repeats another page or compares old releases | Chosen. It took about 5,300 words out of 53,600 in the pages that it was tried on. |
 
-So the target is missed. I had guessed that a third of the guides was narration, and it was about a tenth. The manual is long because the product has many rules, and it will halve only when they do.
+So that first pass missed the target, and [a second](#the-second-pass) met it. I had guessed that a third of the guides was narration, and it was about a tenth. The manual is long because the product has many rules, and it will halve only when they do.
 The old benchmarks went to [their page here](earlier-benchmarks.md#what-left-the-page-for-070). The mechanisms that left the guides are [below](#mechanisms-that-left-the-guides).
+
+## The second pass
+
+The docs then had 88,400 words by `wc -w`, and now have about 50,000, of which the canonical order has 13,700. The first pass had asked of each row whether it was true, and nearly all were.
+This one asked whether the reader must know it before samebits tells them. Commit 7784cb36 has the long pages.
+
+| What left the manual | Where it stands now |
+|---|---|
+| Lists of the cases that are refused | in each refusal's message, which names the cause and the fix |
+| Tables of a command's options | in `--help` |
+| Each key of the log's entries, and each entry's effect on the state | in `store/log/entries.py`, `store/log/rules.py` and `trust/`, of which the page was a second copy |
+| The protocol's counts and waits, and how caches, juries and quarantines work | in the docstrings and constants of `cluster/protocol/`, and in this journal's file for each |
+| Why leaving out padding changes no bit | in `graph/padding.py` |
+| Each seed's loss, and side measurements | in [the earlier benchmarks](earlier-benchmarks.md#what-left-the-page-when-the-manual-was-halved) |
+| Three guides' whole programs | in `examples/`, where the tests still run them |
+
+What samebits can't detect, what it does silently, the stored bytes and the upgrade steps stayed. The cost is that a reader of the log's format needs two source files, and that
+the checks in `tests/promises/` hold the protocol to some details that the manual no longer promises. I compared the cut sections with the modules' docstrings, and not sentence by sentence with their code.
 
 ## The merges
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The goal was twice tuned PyTorch in bf16, for both kinds. The only figure was the hybrid's 3.2 times an untuned PyTorch, so I expected to meet it.
-**It is missed.** [The benchmarks](../docs/benchmarks.md#experts-and-the-hybrid-against-pytorch) have the figures. No code of the library was changed.
+**It is missed.** [The benchmarks](earlier-benchmarks.md#experts-and-the-hybrid-against-pytorch) have the figures. No code of the library was changed.
 
 All times are from Zen 4 vCPUs of a machine with a load of 45 to 125 on 32, and other processes ran on the same cores. A descheduled thread stalls all of PyTorch's
 threads, so two of the three comparisons use one core. Nothing here says how either side scales, and our Llamas' lead was measured on 16 cores.

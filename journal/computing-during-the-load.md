@@ -18,7 +18,7 @@ So a join can't cost 5 s if anyone waits for the joiner. The bytes had to be hid
 
 ## The design
 
-[The protocol](../docs/reference/protocol.md#what-survivors-keep) has the rules. With integer sums, passes need only the working copy, and owners add sums without their state. So survivors begin the next step at once, and the load runs behind it.
+[The protocol](../docs/reference/protocol.md#every-step-is-a-checkpoint) has the rules. With integer sums, passes need only the working copy, and owners add sums without their state. So survivors begin the next step at once, and the load runs behind it.
 
 | Choice | The other option | Why it lost |
 |---|---|---|

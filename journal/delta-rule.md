@@ -108,7 +108,7 @@ The convolution makes a pass over the row for each tap, with no prefetch, though
 
 ## Learning
 
-A small Qwen3.5 in int8 with integer sums ended 0.03% above, 0.22% below and 0.80% above bf16 with the same seed ([the losses](../docs/benchmarks.md#experts-and-a-hybrid-in-int8)).
+A small Qwen3.5 in int8 with integer sums ended 0.03% above, 0.22% below and 0.80% above bf16 with the same seed ([the losses](earlier-benchmarks.md#experts-and-a-hybrid-in-int8)).
 The mean gap is a third of the spread of bf16's seeds. Three seeds of 300 steps can't show a gap under about 1%.
 A count at the kernels' calls put 96% of the linear layers' arithmetic in int8.
 

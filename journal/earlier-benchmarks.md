@@ -269,7 +269,7 @@ From `from_torch` to the end of step 1 took 32 and 37 s in two runs, with 8 rows
 
 ## Experts and the hybrid in int8-full
 
-These use the commands of [the page's sections on experts and the hybrid](../docs/benchmarks.md#experts) with `--precision int8-full`, on Zen 4 cores of a very busy machine. Each run's tokens/s in forward and backward is listed. Equal runs differed by up to a third.
+These use the commands of [the page's sections on experts and the hybrid](earlier-benchmarks.md#experts) with `--precision int8-full`, on Zen 4 cores of a very busy machine. Each run's tokens/s in forward and backward is listed. Equal runs differed by up to a third.
 
 | Ours | Against | Cores | Ours, tokens/s | The other's | Ratio | In whole steps |
 |---|---|--:|--:|--:|--:|--:|
@@ -290,3 +290,233 @@ Other work began on those cores during the runs of 32,768 tokens, so that ratio 
 | Error of SmolLM2's `fp32` gradients against float64, over a tensor's largest value | 4.0e-5 in the median tensor and 5.4e-4 in the worst. PyTorch has 3.6e-6 and 6.8e-5 | `python journal/experiments/gradient_error.py` |
 | Activations that a layer of the 2B model keeps for a row of 2,048 tokens | 177 MiB in `int8`, and 101 in `int8-full` | [counted](int8-full.md) |
 | The check against PyTorch of Qwen3.5-9B's shape, on three cores | 11 minutes, and 10.7 GiB with its activations on disk | [one run](large-imports.md) |
+
+# What left the page when the manual was halved
+
+The page keeps one table for each claim. These are the details behind those tables, and the side measurements, in the words that they had.
+
+## Real hosts
+
+- The 2B job had the same digests with and without stages. Its full saves took 32 to 36 s beside training, and the 9B job's took 145 s.
+- On 256 hosts, a silent loss cost 25 s and a join 23 s. Both steps had the same digests when 192 hosts redid them from the store.
+- The 9B jobs' digests were compared with nothing. With rows of 8,192, the first step took 702 s, and its full save 250 s.
+
+## Recovery of a tiny model
+
+`python -m benchmarks.recovery --hosts 4 --ranks 1 --repeats 3 --minutes 1` trains `examples/tiny.toml` with float gradients over loopback, with the default time-out of 15 s.
+These are seconds from the fault until the run is past where it had been, as the median and range of three, on four Zen 4 cores of a busy machine.
+All 3,240 steps, and 193 redone ones, equalled the reference.
+
+| The fault hits | Killed | Silent |
+|---|--:|--:|
+| a rank | 0.6 (0.5-1.1) | 16.0 (15.6-16.8) |
+| a host | 1.9 (1.0-2.0) | 16.6 (16.1-17.2) |
+| the leader | 1.6 (0.4-1.6) | 16.8 (16.8-17.2) |
+
+No reported save was lost when power was cut just after it. That was tried on loop devices with ext4: under a directory, and under MinIO on one drive, on four, and on two erasure sets of two.
+
+Two or three of the lost points are hosts that idle after their notice. `status` sees those only with `cluster.notice`. `plan --preemptions 180` predicts 92% with these links.
+After the loss of all hosts, a new step took 110 to 119 s.
+Float gradients redo the steps since the last full save, and [keep far less](spot-fleet.md#float-gradients).
+
+### Two weeks' worth of changes
+
+`python -m benchmarks.long_soak --steps 30000 --changes 1400 --timeout 1.5` trains a tiny model on two to four hosts, with integer sums, Muon, the delay, held-out passes and nine amendments.
+A fifth of the run has two stages. The leader and one other host last throughout. On three busy cores of an AMD EPYC, an hour held 1,362 joins, notices, kills and silences.
+All 30,000 steps, and 1,604 redone ones, equalled the reference, and all replayed. Steps this fast share their checkpoints.
+
+`python -m benchmarks.long_soak.simulated` plays the whole two weeks, 100,000 steps and 5,000 changes, with the real protocol and log but made-up ranks. Each of its steps is a checkpoint.
+
+| Tenth of the run | 1st | 10th |
+|---|--:|--:|
+| a follower's four processes: private MiB | 186 | 194 |
+| a step: ms | 50 | 67 |
+| from a kill to a new step: s | 0.8 | 1.1 |
+| requests: a step; `status`; a resume | 31; 131; 1,090 | 51; 148; 1,263 |
+| `verify`: s | 0.7 | 14 |
+| simulated: requests a step | 60 | 63 |
+| simulated: KiB of log a step | 15 | 122 |
+
+The leader's agent grew from 49 to 143 MiB. [Its handling of the log has since changed](two-weeks-on-one-machine.md), and has not been measured again.
+Log entries grow because they list the kept checkpoints, the ranges of unchecked steps, and about the last thousand machines.
+
+## Learning, seed by seed
+
+A precision's arithmetic never changes, so these runs are not repeated for each release. From scratch, bf16's own seeds differ by 0.5%, so a smaller gap can't be seen. No larger model was compared.
+
+| Task | Precision, gradients | Held-out loss, seeds 0 to 2 | Against bf16 |
+|---|---|---|---|
+| A Llama of 20M from scratch, on 100M tokens | bf16, fp32 | 2.1634, 2.1728, 2.1621 | |
+| | int8, fp32 | 2.1712, 2.1642, 2.1754 | 0.19% higher |
+| | int8, bf16 | 2.1564, 2.1738, 2.1652 | 0.04% lower |
+| SmolLM2-135M, continued from 3.0066 on 0.8M tokens | bf16, fp32 | 2.7390, 2.7365, 2.7356 | |
+| | bf16, bf16 | 2.7391, 2.7367, 2.7358 | 99.9% of its drop |
+| | int8, fp32 | 2.7399, 2.7376, 2.7365 | 99.6% |
+| | int8, bf16 | 2.7397, 2.7378, 2.7366 | 99.6% |
+| distilgpt2, continued from 3.7969 on 1.2M tokens | bf16, fp32 | 3.0875, 3.0882, 3.0867 | |
+| | int8, fp32 | 3.0879, 3.0878, 3.0871 | 100.0% |
+| | int8, bf16 | 3.0882, 3.0881, 3.0872 | 99.9% |
+
+![Training losses, and their differences from bf16's](../docs/learning.svg)
+
+On two small published models, one batch's median weight gradient in int8 was 7 to 9% from float32's, where bf16's was 2 to 4% ([the method](int8-scheme.md)).
+
+### Integer sums and the delay
+
+The task `small` is a Llama of 7.2M parameters, trained from scratch for 5,000 steps. With Muon, each side has the best of four learning rates. No larger model than these was compared.
+These runs used [the earlier rules](../docs/canonical-order/step.md#integer-sums) for quanta and offsets, so a new run gives other bits.
+
+| Task | Optimizer | Gradients | Held-out loss, seeds 0 to 2 |
+|---|---|---|---|
+| `small` | AdamW | `fp32` | 2.3510, 2.3412, 2.3503 |
+| | | `integer` | 2.3535, 2.3409, 2.3510 |
+| | Muon | `fp32` | 2.2464, 2.2494, 2.2539 |
+| | | `fp32`, a run of 4,500 steps | 2.2624, 2.2663, 2.2719 |
+| | | `integer`, with the delay | 2.2518, 2.2496, 2.2538 |
+| SmolLM2-135M, continued for 200 steps | AdamW | `fp32` | 2.7390, 2.7365, 2.7356 |
+| | | `integer` | 2.7391, 2.7364, 2.7354 |
+
+Both gaps are smaller than the seeds' spread. Going by the shorter run, the delay needs about 1% more tokens for the same loss. [The journal](one-step-late.md#how-it-learns) has the other rates, and the delay on SmolLM2.
+
+### int8-full
+
+The losses here are samebits's own, in fp32. The continued runs are compared with the bf16 rows above: the corpus was built again, and gave distilgpt2 the same starting loss.
+The runs from scratch are short, with `--set` for the steps, batch, warmup and optimizer, and bf16 ran again beside them.
+
+| Task | bf16, from seed 0 on | `int8-full` | Against bf16 |
+|---|---|---|---|
+| `small`, with Muon: 600 steps of 16 rows, warmup 50 | 3.9198, 3.9071, 3.9384 | 3.9233, 3.9023, 3.9365 | 0.03% lower |
+| `scratch` with Muon: 400 steps of 4 rows, warmup 40 | 5.2700, 5.3321, 5.3125 | 5.2780, 5.3262, 5.3145 | 0.03% higher |
+| distilgpt2, continued from 3.7969 | 3.0875, 3.0882, 3.0867 | 3.0889, 3.0898, 3.0883 | 99.8% of its drop |
+| SmolLM2-135M, continued from 3.0066, with one seed | 2.7390 | 2.7409 | 99.3% |
+
+Larger models were only **simulated**, in PyTorch on a GPU, with a vocabulary of 150,000. At 914M parameters, `int8` and `int8-full` with integer sums ended within 0.07% of bf16 after 300 steps.
+The delay ended 3.1% higher, and 1.8% higher after 750 steps. Each had one seed. [The journal](int8-full.md#larger-models-simulated) has the method.
+
+### Experts and a hybrid in int8
+
+`python -m benchmarks.learning.architectures KIND TEXT OUT` imports four layers of width 128 from transformers, and trains them with Muon for 300 steps of 4,096 tokens, at one untuned learning rate.
+The text was the bytes of Tiny Shakespeare, and the loss is on its last tenth. In int8, over 90% of the linear layers' arithmetic is in int8. No larger model of these kinds was compared.
+
+| Kind | Precision, gradients | Held-out loss, from seed 0 on | Against bf16 |
+|---|---|---|---|
+| `hybrid`: Qwen3.5 | bf16, fp32 | 1.5641, 1.5555, 1.5566 | its seeds differ by 0.6% |
+| | int8, integer | 1.5645, 1.5521, 1.5690 | 0.20% higher |
+| `experts`: Qwen3-MoE, 4 of 16 | bf16, fp32 | 1.6723, 1.6472, 1.6328, 1.6711, 1.6370, 1.6380 | its seeds differ by 2.4% |
+| | int8, integer | 1.6803, 1.6643, 1.6362, 1.6593, 1.6382, 1.6443 | 0.24% higher |
+
+## The GRPO example
+
+On those cores, in single runs, an iteration of [the GRPO example](../docs/guides/feeds.md#grpo) took 1.01 times its sampling plus its step.
+Its 40 steps took the right answers among 640 new samples from 35% to 96%, and gave the same digests through four kills and four layouts.
+
+## Experts
+
+`python -m benchmarks.experts --ranks 4 --count 64 --seq 2048` compares experts with a dense model that has the same active parameters.
+These are shares of its rate in forward and backward, without the update: medians of three runs on four Zen 4 cores of a busy machine.
+
+| | Even loads | All tokens choose the same 8 |
+|---|--:|--:|
+| a whole block, int8 and integer sums | 77% | 78% |
+| a whole block, bf16 and the tree | 88% | 81% |
+| the layer alone (`--bare`), int8 and integer sums | 58% | 57% |
+
+## A hybrid
+
+`python -m benchmarks.hybrid --ranks 1 --threads 3 --part 4` runs four layers of Qwen3.5-9B, with a quarter of their heads and MLP, beside a Llama of that size.
+These are tokens a second in forward and backward, on three Zen 4 cores of a busy machine. Each is from one run of one or two steps.
+
+| Rows | Options | Llama | Hybrid |
+|--:|---|--:|--:|
+| 8,192 | `--precision bf16` | 361 | 389 |
+| 8,192 | `--precision int8` | 490 | 510 |
+| 32,768 | `--precision int8 --seq 32768 --recompute` | 230 | 401 |
+
+## Experts and the hybrid against PyTorch
+
+```sh
+BOTH="--precision bf16 --precision int8"
+python -m benchmarks.hybrid pytorch hybrid $BOTH --ranks 1 --part 4 --seq 2048 --steps 3
+python -m benchmarks.experts pytorch experts $BOTH --setup allocator=tcmalloc --rows 1 --ranks 1 --count 64 --seq 2048
+python -m benchmarks.experts pytorch experts $BOTH --setup allocator=tcmalloc --rows 1 --ranks 2 --dim 1024 --steps 3 --gradients fp32
+```
+
+These are tokens/s, as the median and range of three runs in turn. They ran on one Zen 4 core, or on two for 256 experts, which other work on a very busy machine shared.
+A run times one step after two of warm-up, or three steps with 64 experts. The rows for 256 experts may understate our steady rate: in a smaller model, our third pass took 1.4 times as long as most later ones.
+
+| Model | What is timed | PyTorch, bf16 | Ours, bf16 | Ours, int8 | Times PyTorch: bf16, int8 |
+|---|---|--:|--:|--:|--:|
+| the hybrid, rows of 2,048 | forward and backward | 132 (127-135) | 129 (117-134) | 192 (189-193) | 1.0, 1.5 |
+| | whole steps | 130 (124-133) | 118 (105-121) | 168 (163-168) | 0.9, 1.3 |
+| 64 experts, rows of 2,048 | forward and backward | 390 (368-409) | 427 (419-450) | 546 (468-596) | 1.1, 1.4 |
+| | whole steps | 366 (345-382) | 274 (257-298) | 314 (274-335) | 0.7, 0.9 |
+| 256 experts, rows of 8,192 | forward and backward | 679 (660-693) | 670 (509-729) | 807 (770-859) | 1.0, 1.2 |
+| | whole steps | 656 (634-669) | 584 (456-644) | 698 (662-730) | 0.9, 1.1 |
+
+- The experts are in one block, have a width of 512, and a token takes 8, as in Qwen3.5-35B-A3B. With 256, the stream is half as wide as that model's, to fit in 10 GiB.
+- PyTorch runs transformers' own classes with compiled blocks, `grouped_mm` experts, `sdpa` attention and fused AdamW. That was the fastest of [the set-ups tried](architectures-against-pytorch.md#tuning-pytorch).
+- A step has only one row, so the update weighs more than in most jobs. PyTorch's is all in bf16. Ours keeps float32 master weights and moments, and hashes the state.
+
+## Padding
+
+`python -m benchmarks.padding --ranks 3 --steps 4` trains a small Llama on rows with [padding and prompts](../docs/reference/layout.md#padding).
+These are tokens a second that are not padding, over whole steps, on an AMD EPYC that was busy with other work. Each is from one run of two or three steps,
+and equal runs differed by up to a quarter.
+
+| Rows | bf16 | int8 |
+|---|--:|--:|
+| packed | 5,723 and 4,755 | 2,529 |
+| 90% padding | 4,021 and 4,128 | 1,728 |
+| full, and 80% prompt | 6,825 | 3,285 |
+| log-normal lengths, counted by their mean | 4,556 | 1,687 |
+
+The int8 column has `--ranks 2 --tp 2 --steps 3 --precision int8 --gradients integer --dim 512 --layers 3 --vocab 16384 --seq 4096 --batch 4`.
+
+## Spot checks
+
+`python -m benchmarks.spot_checks benchmarks/small.toml --block 4 --pairs 8 --set train.precision=bf16` runs S on two hosts of one Zen 4 core, with [spot checks](../docs/guides/silent-faults.md) on and off in turn.
+With the default budget of 1%, the checks were charged 0.9% of a step. The busy machine hid any change in the step's time, which measured -2.1% ± 3.5.
+A host sent 60% more bytes, and a sweep took 11 steps.
+
+## Other commands
+
+`python -m benchmarks.memory` measures peak memory, without the pages of files. The model is a Llama in bf16 with AdamW, and its step is an increment. These are single runs on three cores of an AMD EPYC.
+
+| Command | 68M parameters, MiB | 222M, MiB | Bytes for each further parameter |
+|---|--:|--:|--:|
+| `verify` | 112 | 113 | 0.0 |
+| `fork` | 185 | 189 | 0.0 |
+| `diff` | 222 | 233 | 0.1 |
+| `export` | 102 | 132 | 0.2 |
+| `eval` | 211 | 506 | 2.0 |
+| `reference` | 1,274 | 3,975 | 18 |
+| `replay` | 1,832 | 5,750 | 27 |
+| `inspect` | 1,841 | 6,115 | 29 |
+
+Where memory is short, `eval`, `reference` and `replay` [use the disk](../docs/guides/audit.md#with-less-memory-than-the-state). A state of 2.7 GiB has replayed on a Linux with 476 MiB.
+
+## Other costs
+
+The first four rows were measured on a busy Zen 4 machine. Their commands are modules of `benchmarks`, as in `python -m benchmarks.kernels`.
+
+| What | Figure | Command |
+|---|---|---|
+| Matrix products of training on one core, packing included | 54 to 95% of its peak in fp32 and bf16, with a median of 75%. It varies with the machine's load: half of the shapes had 88 to 95% in another run | `kernels --precision P` |
+| Digests and checksums | 0.9% of a step of S. A save took 26 ms | `overhead benchmarks/small.toml --cores 2 --precision bf16` |
+| Saving and loading 1 GiB on a shared virtual disk | 0.7 and 1.8 GB/s, which is 87% and 102% of the disk's own rate | `storage FOLDER --gib 1` |
+| Drift, if replicas' gradients are added in rank order | after 300 steps on 4, 16 or 64 ranks, 96% of the weights differ from one process's | `drift drift.svg` |
+| Reading a log of 100,000 steps from a stand-in for S3, at 20 ms a request | `status`, `rows` and `log --last 20` took 1.4 to 2.0 s, and all of `log` 9 s, on a busy machine | `long_log FOLDER` |
+
+## The accuracy of `plan`
+
+`plan` was fitted to the 2B model on 16 hosts. For the 64 Zen 5 hosts [above](#many-hosts), whose cores sustain 360 to 380 GFLOP/s in int8 over links of 2.4 Gbit/s, it gave these steps:
+
+| Job | `plan`, s | Against the measured step |
+|---|--:|---|
+| 2B | 13.6 | 5% too long |
+| 2B in two stages | 13.4 | 9% too short |
+| 9B in eight stages | 118 | 20% too short |
+
+`plan` took the hosts to be equal, though in the 9B job their speeds differed by a factor of two. That row predates its present simulation of stages, which gave 393 s for rows of 8,192, against 394 in the one step timed.
+It counted only about 60% of the bytes that were sent there. Its cost of a preemption has not been checked on a large job.
+

@@ -57,7 +57,7 @@ One level of Strassen's scheme before quantizing mixes tokens, so it could serve
 
 ## How it learns
 
-[The benchmarks](../docs/benchmarks.md#int8-full) have the runs of the product. SmolLM2 is the nearest to the bar, with 99.3% where `int8` had 99.7% on that seed, and its other seeds didn't finish.
+[The benchmarks](earlier-benchmarks.md#int8-full) have the runs of the product. SmolLM2 is the nearest to the bar, with 99.3% where `int8` had 99.7% on that seed, and its other seeds didn't finish.
 
 ### Larger models, simulated
 

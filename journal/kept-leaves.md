@@ -4,7 +4,7 @@
 
 Once [every step was a checkpoint](every-step-a-checkpoint.md), a change of hosts still threw away the step under way: half a step on average, plus all that survivors computed while a silence was noticed.
 With steps of minutes and a change every four, that is most of a fleet's time. Integer sums can be added in any order, so a survivor's part is as good in the next generation as in its own.
-[The protocol](../docs/reference/protocol.md#finished-leaves-are-kept) has the rules.
+[The protocol](../docs/reference/protocol.md#every-step-is-a-checkpoint) has the rules.
 
 ## Decisions
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With saved sums, kept state and kept leaves, a restart takes seconds. The leader still waited 15 s for a silent host, and made joiners and leavers wait for the step's end, which a short notice doesn't reach.
-[The protocol](../docs/reference/protocol.md#how-soon-the-leader-acts) has the new rules.
+[The protocol](../docs/reference/protocol.md#every-step-is-a-checkpoint) has the new rules.
 
 ## Heartbeats under load
 

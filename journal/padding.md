@@ -1,7 +1,7 @@
 # Leaving out padding
 
 A step whose rows were 90% padding took as long as a packed one: 4.22 s against 4.33 in release 0.4.0. The goal was 70% of a packed
-batch's tokens a second. [The reference page](../docs/reference/padding.md) has the rules and the argument.
+batch's tokens a second. [The reference page](../docs/reference/layout.md#padding) has the rules and the argument.
 
 ## A new name, or no bit changed
 
@@ -23,7 +23,7 @@ needed no rule. Dropout's counters were the only change to a lowering. The refer
 ## Each lever by itself
 
 Seconds a step, with 0.4.0 and the new code in turn, and equal digests. The machine's load was 50 to 130, and equal runs differed by a quarter.
-[benchmarks.md](../docs/benchmarks.md#padding) has the commands. The lengths and thresholds were chosen before any of these runs.
+[benchmarks.md](earlier-benchmarks.md#padding) has the commands. The lengths and thresholds were chosen before any of these runs.
 
 | Rows | Lever | bf16, tree, 3 ranks | int8, integer sums, TP 2 |
 |---|---|---|---|

@@ -95,7 +95,7 @@ A higher rate isn't better. With 8 experts in a toy, the busiest had 3.8 times t
 Those runs left no script, and their losses can't be checked. Also, with 2 of 16 experts a leaf under 256 tokens gives an expert fewer than 32 routes, and then its weight gradient is in bf16; the rows' length wasn't written down.
 So `benchmarks.learning.architectures` repeats the comparison with 128 routes an expert, where a count at the kernels' calls put 93% of the linear layers' arithmetic in int8.
 int8 was worse on each of seeds 0 to 2, by 0.5%, 1.0% and 0.2%. That looked like a bias, so I ran three more. They gave -0.7%, +0.1% and +0.4%. The mean of six is +0.24% with a standard error of 0.23%, so no bias is shown, and one of 0.8% is not ruled out.
-[The benchmarks](../docs/benchmarks.md#experts-and-a-hybrid-in-int8) have every loss.
+[The benchmarks](earlier-benchmarks.md#experts-and-a-hybrid-in-int8) have every loss.
 
 ## Against PyTorch
 

@@ -38,7 +38,7 @@ A leaf reads and writes all sums, 8 bytes a parameter, and reads the weights twi
 
 ## The other commands
 
-[The benchmarks](../docs/benchmarks.md#other-commands) have their peaks. Most already worked a shard or a tensor at a time. Reading the code for a vocabulary of 248,320 showed what a small model hides:
+[The benchmarks](earlier-benchmarks.md#other-commands) have their peaks. Most already worked a shard or a tensor at a time. Reading the code for a vocabulary of 248,320 showed what a small model hides:
 
 - `diff` held one parameter of both runs with all moments, and a copy while it joined the blocks: up to 60 GB for that embedding. It now goes by groups of blocks.
 - [An export's comparison](export-comparison.md) held the model in float32, and about six copies of a row's logits.

@@ -43,6 +43,12 @@ def test_a_pages_python_runs(tmp_path, page):
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("name", ["experts", "hybrid", "metrics"])
+def test_a_guides_example_runs(tmp_path, name):
+    run(tmp_path, sys.executable, f"examples/{name}.py")
+
+
+@pytest.mark.slow
 def test_the_tours_commands_run(tmp_path):
     commands = blocks(ROOT / "docs" / "guides" / "tour.md", "sh")
     shown = run(tmp_path, "bash", "-euc", "\n".join(commands))

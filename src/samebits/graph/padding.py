@@ -1,6 +1,9 @@
 """Finds the nodes that can leave out the tokens after a row's last target, with no bit changed.
 
-Such tokens are **padding**, whatever they hold. docs/reference/padding.md gives the argument.
+Such tokens are **padding**, whatever they hold. No token reads a later one, and the loss and the
+metrics read only tokens in their masks, so the padding's gradient is zero. A weight's gradient adds
+its tokens in order, so the padding only adds zeros at a row's end, if its values are finite, which
+`magnitudes` proves. In int8, the block with the last target stays whole, since it has one scale.
 """
 
 from collections import Counter
