@@ -1,0 +1,1 @@
+"""One real host of a large fleet, among stand-ins for all the others."""
