@@ -18,15 +18,20 @@ def zeros(nbytes: int, flags: int = mmap.MAP_PRIVATE) -> NDArray[np.uint8]:
 
     Private memory asks for the huge pages that lie wholly inside it, and gets them when touched.
     """
+    mapping, start = mapped(nbytes, flags)
+    return np.frombuffer(mapping, np.uint8)[start : start + nbytes]
+
+
+def mapped(nbytes: int, flags: int = mmap.MAP_PRIVATE) -> tuple[mmap.mmap, int]:
+    """The mapping of `zeros`, and where they begin in it."""
     huge = nbytes - nbytes % HUGE_PAGE
     unit = HUGE_PAGE if huge else 1
     mapping = mmap.mmap(-1, max(nbytes, 1) + unit - 1, flags=flags)
-    room = np.frombuffer(mapping, np.uint8)
-    start = -room.ctypes.data % unit
+    start = -np.frombuffer(mapping, np.uint8).ctypes.data % unit
     if huge and flags & mmap.MAP_PRIVATE:
         with suppress(OSError, AttributeError):  # not every kernel has huge pages
             mapping.madvise(mmap.MADV_HUGEPAGE, start, huge)
-    return room[start : start + nbytes]
+    return mapping, start
 
 
 def release_freed_buffers(least: int = MAPPED_BYTES) -> None:

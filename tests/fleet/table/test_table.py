@@ -65,6 +65,19 @@ def test_a_loss_moves_only_the_lost_shards_and_repeats_only_the_lost_leaves():
     assert repeated_leaves(world) <= held
 
 
+def test_all_survivors_share_the_rebuilds_though_a_joiner_owns_least():
+    world = running(5)
+    world.kill("h3")
+    world.join()
+    world.kill("h4")
+    world.run_to(5)
+    rebuilt = Counter()
+    for _, shard, host, donor in world.acquisitions:
+        rebuilt[host] += 0 if donor else world.shards[shard].size
+    assert len(rebuilt) == 4
+    assert max(rebuilt.values()) <= min(rebuilt.values()) + max(x.size for x in world.shards)
+
+
 def test_without_spools_a_lost_total_is_computed_again():
     world = running(spools=False)
     world.kill("h3")

@@ -4,8 +4,10 @@ Whichever it is, the state counts only once it has the hash that the leader vouc
 """
 
 import threading
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
-from contextlib import suppress
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Future
+from contextlib import nullcontext, suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -15,7 +17,7 @@ from samebits.errors import Damaged, Diverged
 from samebits.fleet import hashes
 from samebits.fleet.host.state import Memory, State
 from samebits.fleet.host.totals import ChangedFrame, Total
-from samebits.fleet.host.update import Updater, with_step
+from samebits.fleet.host.update import LARGE_VALUES, Updater, with_step
 from samebits.fleet.host.workers import REBUILD, Workers
 from samebits.fleet.messages import Commit, TryId
 from samebits.fleet.transfers import HandedShard
@@ -30,8 +32,11 @@ from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_man
 from samebits.store.checkpoints.sums import CodedRows, LoggedSteps
 from samebits.store.log.entries import Checkpoint
 from samebits.store.log.run_log import RunLog
+from samebits.system import recycling
 
 Result = TypeVar("Result")
+
+AHEAD_VALUES = 1 << 25  # whose coded sums a rebuild reads before it needs them, or one increment's
 
 
 class ChainDamaged(Damaged):
@@ -106,6 +111,8 @@ class Rebuilder:
         self._job, self._store, self._memory = job, store, memory
         self._workers, self._updater = workers, updater
         self._read_shard = FrozenWeights(store, job.spec, job.weights, ()).read_shard
+        # If all shared the link, all would arrive at the end, and the cores would wait until then.
+        self._large_base = threading.Lock()
 
     def rebuild(
         self,
@@ -124,7 +131,8 @@ class Rebuilder:
         steps = [part.step for part in chain.parts]
         kept = sorted({*steps}.intersection(unsaved) | {steps[-1]})
         if not (start and start.step in steps and start.step <= kept[0]):
-            start = _noting_damage(0, partial(self._base, shard, chain))
+            is_kept = steps[0] in kept or not shard.info.trainable
+            start = _noting_damage(0, partial(self._base, shard, chain, is_kept))
         if not shard.info.trainable:
             return [with_step(start, step) for step in kept]
 
@@ -134,7 +142,8 @@ class Rebuilder:
             return logged, logged.read([shard.blocks])[0]
 
         later = range(steps.index(start.step) + 1, len(steps))
-        sums = self._store.each(lambda at: _noting_damage(steps[at - 1], partial(read, at)), later)
+        reads = (partial(_noting_damage, steps[at - 1], partial(read, at)) for at in later)
+        sums = self._ahead(reads, max(1, AHEAD_VALUES // shard.size))
         state, found = start, [start] * (start.step in kept)
         del start
         for logged, rows in sums:
@@ -146,9 +155,21 @@ class Rebuilder:
             found += [state] * (state.step in kept)
         return found
 
+    def _ahead(self, reads: Iterable[Callable[[], Result]], count: int) -> Iterator[Result]:
+        """Their results. So many more are being read while the caller works on one."""
+        pending = deque[Future[Result]]()
+        for read in reads:
+            pending.append(self._workers.reads.submit(read))
+            if len(pending) > count:
+                yield pending.popleft().result()
+        while pending:
+            yield pending.popleft().result()
+
     def _initial(self, shard: StateShard) -> State:
         def write(index: int, arrays: list[Floats]) -> None:
             rows = state.stretches[index].rows
+            for array in arrays[1:]:
+                array.fill(0)
             arrays[0][...] = self._job.initial_rows(shard.info, rows.start, rows.stop)
             optimizer.begin(self._job.spec, shard.info, arrays)
             self._workers.note_move()
@@ -156,20 +177,21 @@ class Rebuilder:
         state = State(self._job.spec, shard, 0, self._memory)
         return state.fill(write)
 
-    def _base(self, shard: StateShard, chain: Chain) -> State:
+    def _base(self, shard: StateShard, chain: Chain, is_kept: bool) -> State:
         def read(*arguments: Any) -> None:
             self._read_shard(*arguments)
             self._workers.note_move()
 
-        state = State(self._job.spec, shard, chain.parts[0].step, self._memory)
-        wanted = {block.id: arrays for block, arrays in shard.by_block(state.arrays).items()}
-        read_blocks(self._store, chain.base(), wanted, read)
+        with self._large_base if shard.size >= LARGE_VALUES else nullcontext():
+            state = State(self._job.spec, shard, chain.parts[0].step, self._memory, is_kept)
+            wanted = {block.id: arrays for block, arrays in shard.by_block(state.arrays).items()}
+            read_blocks(self._store, chain.base(), wanted, read)
         return state.seal()
 
     def _go_forward(
         self, state: State, logged: LoggedSteps, sums: CodedRows, kept: Collection[int]
     ) -> State:
-        gradient = np.empty(state.shard.shape, np.float32)
+        gradient = recycling.array(state.shard.shape, np.float32)
         for decision in logged.decisions:
             sums.write_next(gradient, state.arrays, decision)
             is_kept = decision.step in kept

@@ -25,7 +25,7 @@ from samebits.job import Job
 from samebits.optim.state_shards import shards_of
 from samebits.results.spot_checks import Turns
 from samebits.store.backends.files import Buffer, Store
-from samebits.system import machine
+from samebits.system import machine, recycling
 from samebits.system.loop import Callback, Loop
 from samebits.system.spool import Spool
 from samebits.transport import peers
@@ -34,6 +34,7 @@ from samebits.transport.key_pairs import KeyPair
 
 FRAMES_ON_DISK, DIFFERENCES_ON_DISK = 8 * 10**9, 4 * 10**9  # 8 GB is left for states and passes
 DIFFERENCES_IN_MEMORY = 0.25  # of the shape's `spool_bytes`, with one working copy
+MOST_RECYCLED = 8 << 30  # of freed pages. A commit frees about half of what the shape allows.
 HOLD_SECONDS = 0.5  # for which an owner holds a request for weights that it will soon have
 ASK_AGAIN_SECONDS = 0.01
 
@@ -69,6 +70,7 @@ class HostProcess:
     ) -> None:
         shape, shards = memory.shape, shards_of(job.spec)
         cores = shape.ranks * shape.threads
+        recycling.keep(min((shape.owner_bytes + shape.spool_bytes) // 2, MOST_RECYCLED))
         self._loop, self._me, self._note_move = loop, me.name, note_move
         self._table = Table(Serial(), 0)
         self._moves, self._is_advancing = 0, False

@@ -5,6 +5,7 @@ likes. journal/fleet-owner.md compares that with an update in place.
 """
 
 import math
+import mmap
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Sequence
@@ -27,7 +28,7 @@ from samebits.optim.state_shards import StateShard
 from samebits.results import digest
 from samebits.spec import Spec
 from samebits.store.checkpoints.shards import batches
-from samebits.system import disk_arrays, pages
+from samebits.system import disk_arrays, recycling
 from samebits.zero.working_copy import check_rounding
 
 STRETCH_VALUES = 8 * BLOCK_ELEMENTS  # that are checked, updated and hashed while they are in cache
@@ -49,12 +50,18 @@ class Memory:
         return sum(self._sizes.copy().values())
 
     def zeros(self, nbytes: int) -> Array:
+        array = self.empty(nbytes)
+        if not isinstance(array.base, mmap.mmap):  # A new file has zeros, and no page to write.
+            array.fill(0)
+        return array
+
+    def empty(self, nbytes: int) -> Array:
         if nbytes < LEAST_FILE_BYTES:
-            return np.zeros(nbytes, np.uint8)
+            return np.empty(nbytes, np.uint8)
         if self.used + nbytes > self._budget:
             with suppress(Refused):  # Without room on a disk, memory is the only hope.
                 return disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0]
-        array, key = pages.zeros(nbytes), object()
+        array, key = recycling.empty(nbytes)[:], object()
         self._sizes[key] = nbytes
         weakref.finalize(array.base, self._sizes.pop, key)
         return array
@@ -79,7 +86,7 @@ class State:
         self._spec, self.shard, self.step = spec, shard, step
         shapes = optimizer.state_shapes(spec, shard.info, shard.shape[0])
         *ends, values = accumulate(map(math.prod, shapes))
-        self.data = memory.zeros(4 * values)
+        self.data = memory.empty(4 * values)
         flat = np.split(self.data.view(np.float32), ends)
         self.arrays = [each.reshape(shape) for each, shape in zip(flat, shapes, strict=True)]
         self.stretches = stretches_of(shard)
@@ -151,7 +158,8 @@ class State:
         source = optimizer.weights_read(self._spec, info, arrays, later)
         if not info.downcast:
             return source
-        kernels.convert(rounded := np.empty(source.shape, info.copy_dtype), source)
+        rounded = recycling.array(source.shape, info.copy_dtype)
+        kernels.convert(rounded, source)
         check_rounding(rounded, source, "This host", info.name)
         return rounded
 

@@ -16,7 +16,7 @@ from samebits.optim import matrices, muon, newton_schulz, optimizer
 from samebits.optim.optimizer import Decision
 from samebits.optim.state_shards import StateShard
 from samebits.spec import Spec
-from samebits.system import pages
+from samebits.system import recycling
 from samebits.zero.whole_matrices import TILE_HEIGHT
 
 Gradient = Callable[[slice], Array]  # of some of a shard's rows
@@ -71,13 +71,13 @@ class Updater:
             momentum = old.arrays[1][rows].copy()
             optimizer.direction(spec, decision, directions[rows], momentum, gradient(rows))
 
-        directions = _words(old.shard.size).reshape(old.shard.shape)
+        directions = recycling.array(old.shard.shape, kernels.BF16)
         list(each(write, map(old.rows_of, old.stretches)))
         for layer in matrices.layers_in(spec.graph, old.shard.info, directions):
             if min(layer.shape) < TILED_SIDE:
                 muon.orthogonalize(layer)
                 continue
-            scratch = _words(newton_schulz.scratch_elements(layer.shape))
+            scratch = recycling.array((newton_schulz.scratch_elements(layer.shape),), kernels.BF16)
             for phase in newton_schulz.phases(layer, scratch, TILE_HEIGHT):
                 list(each(call, [partial(phase.compute, *tile) for tile in phase.tiles]))
                 self._workers.note_move()
@@ -98,7 +98,3 @@ def with_step(frozen: State, step: int) -> State:
 
 def _is_large(spec: Spec, shard: StateShard) -> bool:
     return optimizer.is_muon(spec, shard.info) and shard.size >= LARGE_VALUES
-
-
-def _words(count: int) -> Array:
-    return pages.zeros(2 * count).view(kernels.BF16)

@@ -17,6 +17,7 @@ Result = TypeVar("Result")
 # Lower goes first. A rebuilt shard has yet to be summed and updated, so a commit waits for it.
 TILE, REBUILD, UPDATE = range(3)
 LEAST_STORE_THREADS = 4
+MOST_READS = 16
 
 
 class Pool:
@@ -100,6 +101,7 @@ class Workers:
         # One large matrix at a time gives its tiles to all cores, so only one needs scratch memory.
         self.matrices = Pool("matrices", 1, partial(enter, "update"))
         self.rebuilds = Pool("rebuilds", max(threads, LEAST_STORE_THREADS))
+        self.reads = Pool("reads", MOST_READS)  # of increments, for rebuilds
         self.increments = Pool("increments", max(threads, LEAST_STORE_THREADS))
         self.saves = Pool("saves", 1)
         self._is_closed = False

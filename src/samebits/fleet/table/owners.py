@@ -1,7 +1,8 @@
 """Which host owns each shard. One moves only if its owner goes, or to even out the loads."""
 
-import heapq
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 
 from samebits.fleet.messages import Ownership, Serial
 
@@ -34,20 +35,34 @@ class Owners:
     def replace_the_gone(
         self, staying: Cores, is_here: Callable[[str], bool], has_state: Callable[[int], bool]
     ) -> None:
-        """Gives the largest such shard to the least loaded host, and so on."""
-        loads = self.loads()
-        heirs = [(loads.get(host, 0) / cores, host) for host, cores in staying.items()]
-        heapq.heapify(heirs)
-        for shard in self._largest_first:
-            owner = self.of[shard]
+        """Gives the largest such shard to the least loaded host, and so on.
+
+        A commit waits for the slowest rebuild. So a shard that nobody can hand over goes to the
+        host that has least to rebuild, even if a joiner owns less.
+        """
+        for shard, owner in enumerate(self.of):
             if owner.donor and (has_state(shard) or not is_here(owner.donor)):
-                owner = self.of[shard] = Ownership(owner.host, owner.tenure)
+                self.of[shard] = Ownership(owner.host, owner.tenure)
                 self.handed.pop(shard, None)
-            if owner.host in staying or not heirs:
-                continue
-            load, heir = heirs[0]
-            heapq.heapreplace(heirs, (load + self._sizes[shard] / staying[heir], heir))
-            self._move(shard, heir, hands_over=is_here(owner.host) and has_state(shard))
+        orphans = [x for x in self._largest_first if self.of[x].host not in staying]
+        if not (orphans and staying):
+            return
+        loads, rebuilding = Counter(self.loads()), Counter[str]()
+        for shard, owner in enumerate(self.of):
+            if not (owner.donor or has_state(shard)):
+                rebuilding[owner.host] += self._sizes[shard]
+
+        def burden(is_rebuilt: bool, host: str) -> tuple[float, float, str]:
+            return is_rebuilt * rebuilding[host] / staying[host], loads[host] / staying[host], host
+
+        for shard in orphans:
+            owner = self.of[shard]
+            hands_over = is_here(owner.host) and has_state(shard)
+            is_rebuilt = not (hands_over or owner.donor)
+            heir = min(staying, key=partial(burden, is_rebuilt))
+            loads[heir] += self._sizes[shard]
+            rebuilding[heir] += is_rebuilt * self._sizes[shard]
+            self._move(shard, heir, hands_over)
 
     def even_out(self, cores: Cores, has_state: Callable[[int], bool]) -> None:
         """Moves shards from the most loaded hosts, if that lowers the larger of the two loads."""

@@ -1,16 +1,20 @@
 """A fleet's saves, its stops, and all else that ends its generation."""
 
+from itertools import pairwise
+
 import pytest
 from msgspec.structs import replace
 
 from samebits.arithmetic.selftest import WrongAnswer
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import Terminate
+from samebits.cluster.protocol.fleet import tracker
 from samebits.config import Checkpoints
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, Unavailable
 from samebits.fleet.messages import Differed, Member
 from samebits.history.rewind import rewind
 from samebits.results.spot_checks import Difference, Kind, Result
+from samebits.store.checkpoints.chains import STEPS_A_FULL_SAVE
 from samebits.store.log.entries import Redone, Saved, SelfTestFailed, Steps
 from tests.cluster.protocol.fleet.scenes import (
     a_fleet,
@@ -73,6 +77,14 @@ def test_a_long_chain_gets_a_new_base():
     go_on(world, 20)
     (base,) = state_of(world).full_checkpoints
     assert base.interim and 16 <= base.step <= 17
+
+
+def test_a_chain_that_is_dear_to_go_through_gets_one_as_soon_as_the_bytes_allow(monkeypatch):
+    monkeypatch.setattr(tracker, "_muon_flops_a_value", lambda spec: tracker.DEAR_CHAIN_FLOPS / 2)
+    world = training(checkpoint=Checkpoints(seconds=1e6, keep_every=0))
+    go_on(world, 20)
+    gaps = {b - a for a, b in pairwise(saves(world, True))}
+    assert gaps and gaps <= {STEPS_A_FULL_SAVE, STEPS_A_FULL_SAVE + 1}
 
 
 def test_hosts_stop_at_until_with_a_full_save():

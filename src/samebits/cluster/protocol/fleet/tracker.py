@@ -18,12 +18,16 @@ from samebits.errors import Damaged, SamebitsError
 from samebits.fleet.messages import Report, Serial
 from samebits.fleet.table.steps import UnvouchedState
 from samebits.fleet.table.table import FleetTable, WholeStep
+from samebits.optim import matrices, newton_schulz, optimizer
 from samebits.spec import Spec
 from samebits.store.checkpoints.retention import save_due
 from samebits.store.log.entries import Checkpoint, Place
 
 MOST_SAVES = 2  # under way, beyond which a step that is due for another waits
 IDLE_STEPS = 3  # and a watchdog, for which a host may be unable to finish a leaf
+# For each value, that heirs would repeat to go forward. That takes some 25 times the CPU time of a
+# full save, and only a lost host's part is needed. See journal/fleet-cpu.md.
+DEAR_CHAIN_FLOPS = 100_000
 
 
 class _Save(NamedTuple):
@@ -69,6 +73,7 @@ class FleetTracker(Tracker):
         self.computing: set[str] = set()  # the hosts that have had the weights of an open step
         self._saves: dict[int, _Save] = {}
         self._full_at = now
+        self._muon_flops = _muon_flops_a_value(spec)
         self._was_ready = False
         self._reports: dict[str, Report] = {}
         self._able_at: dict[str, float] = {}  # when each host last seemed able to compute a leaf
@@ -176,13 +181,14 @@ class FleetTracker(Tracker):
         self.has_lost_a_file = False
         self.table.on_committed(chain)
         has_room = is_affordable(chain, self._context.setup.full_bytes)
+        is_dear = (self.reached - chain[0].step) * self._muon_flops >= DEAR_CHAIN_FLOPS
         if self.reached == self.plan.until or save_due(self.reached, saving):
             self._begin_save(is_owed=True)
         elif self._saves:
             return
         elif (has_room or saving.seconds) and self._is_time_to_save(now):
             self._begin_save()
-        elif has_room and is_long(chain, now - self._full_at, self._costs):
+        elif has_room and (is_dear or is_long(chain, now - self._full_at, self._costs)):
             self._begin_save(interim=True)
 
     def is_interim(self, step: int) -> bool:
@@ -229,3 +235,11 @@ class FleetTracker(Tracker):
             failure = m.Failure(str(error), Damaged.exit_code)
             return m.Trouble(generation, "damaged", failure, self.reached - 1, shared=True)
         return m.Trouble(generation, "error", m.Failure.of(error), self.reached, shared=True)
+
+
+def _muon_flops_a_value(spec: Spec) -> float:
+    graph = spec.graph
+    hidden = (info for info in graph.parameters if optimizer.is_muon(spec, info))
+    shapes = (matrix.shape for info in hidden for matrix in matrices.matrices_of(graph, info))
+    values = sum(info.real_size for info in graph.parameters if info.trainable)
+    return sum(map(newton_schulz.flops, shapes)) / values
