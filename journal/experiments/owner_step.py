@@ -1,6 +1,7 @@
 """An owner's step and a rebuild, on one layer of the 2B model: CPU and wall nanoseconds a value.
 
 python journal/experiments/owner_step.py step [THREADS]
+python journal/experiments/owner_step.py light [THREADS]     # without Newton-Schulz
 python journal/experiments/owner_step.py rebuild [THREADS] [STEPS] [MB a second from the store]
 """
 
@@ -48,6 +49,7 @@ class Bench:
         self.job = Job(Llama(config), data, train, Optimizer(kind="muon"))
         self.spec, self.memory, self.store = self.job.spec, Memory(2**40), open_store(folder)
         self.workers = Workers(Loop(), threads, print, OwnerGiver(0.01).enter)
+        self.workers.matrices.limit = int(os.environ.get("LANES", 1 + threads // 2))
         self.updater = Updater(self.workers, self.memory)
         self.writer = FileWriter(self.job, self.store, self.workers)
         self.shards = sorted(shards_of(self.spec), key=lambda each: -each.size)
@@ -168,6 +170,12 @@ def steps(bench):
         bench.step()
 
 
+def light_steps(bench):
+    newton_schulz.phases = lambda *arguments: []
+    for _ in range(5):
+        bench.step()
+
+
 def rebuild(bench, count=2, megabytes=30):
     def add(step, files):
         flat = tuple(file for each in files for file in each)
@@ -202,7 +210,7 @@ def rebuild(bench, count=2, megabytes=30):
 def main(what, threads=4, *more):
     with tempfile.TemporaryDirectory() as folder:
         bench = Bench(int(threads), folder)
-        {"step": steps, "rebuild": rebuild}[what](bench, *map(int, more))
+        {"step": steps, "light": light_steps, "rebuild": rebuild}[what](bench, *map(int, more))
         bench.report()
 
 

@@ -122,3 +122,11 @@ def test_a_copy_follows_the_weights_by_their_differences(name, tmp_path):
                 assert rows.weights.tobytes() == reference.reads[step][shard].tobytes()
                 assert fleet.fetch(shard, step + 1, step, rows)
                 assert rows.hash() == hashes[1].weights[shard]
+
+
+def test_lanes_take_only_their_share_of_an_owners_memory():
+    spec = JOBS["tied"]().spec
+    lanes, nbytes = update.lanes_for(spec, 8, 2**40)
+    assert lanes == 5
+    assert update.lanes_for(spec, 8, int(nbytes / update.LANES_SHARE) - 8) == (4, nbytes // 4 * 3)
+    assert update.lanes_for(spec, 8, 0) == update.lanes_for(spec, 1, 2**40) == (1, 0)

@@ -13,7 +13,7 @@ from samebits.fleet.host.files import FileWriter
 from samebits.fleet.host.owned import OwnedShard, Shared
 from samebits.fleet.host.serving import Reply
 from samebits.fleet.host.state import Memory
-from samebits.fleet.host.update import Updater
+from samebits.fleet.host.update import Updater, lanes_for
 from samebits.fleet.host.workers import Workers
 from samebits.job import Job
 from samebits.optim import optimizer
@@ -52,7 +52,8 @@ class Owner:
         self._shards = shards_of(job.spec)
         self._new_chain = partial(Chain, job, store)
         self._workers = workers = Workers(loop, threads, fail, enter)
-        memory = Memory(memory_bytes)
+        workers.matrices.limit, for_lanes = lanes_for(job.spec, threads, memory_bytes)
+        memory = Memory(memory_bytes - for_lanes)
         updater = Updater(workers, memory)
         self._shared = Shared(
             job.spec,

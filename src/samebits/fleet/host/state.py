@@ -8,10 +8,9 @@ import math
 import mmap
 import threading
 import weakref
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
-from itertools import accumulate, starmap
-from typing import Any
+from itertools import accumulate
 
 import numpy as np
 from xxhash import xxh3_64
@@ -31,11 +30,11 @@ from samebits.store.checkpoints.shards import batches
 from samebits.system import disk_arrays, recycling
 from samebits.zero.working_copy import check_rounding
 
-STRETCH_VALUES = 8 * BLOCK_ELEMENTS  # that are checked, updated and hashed while they are in cache
+# That are checked, updated and hashed together. Fewer would fit a core's cache, but each call may
+# have to wait for the interpreter's lock.
+STRETCH_VALUES = 24 * BLOCK_ELEMENTS
 LEAST_FILE_BYTES = 1 << 20
 UNHASHED = Hashes(b"", (b"", b""))
-
-Map = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]  # as `map` is
 
 
 class Memory:
@@ -99,25 +98,17 @@ class State:
     def rows_of(self, stretch: BlockRun) -> slice:
         return self.shard.within(stretch.rows.start, stretch.rows.stop)
 
-    def fill(self, write: Callable[[int, list[Array]], None], each: Map = map) -> "State":
+    def fill(self, write: Callable[[int, list[Array]], None]) -> "State":
         """Has `write` give each stretch its values, and takes its hashes while it is in cache."""
-
-        def fill_stretch(index: int) -> tuple[int, digest.Partial, list[Array]]:
-            stretch = self.stretches[index]
+        total = digest.add([])
+        hashers = [hashes.WeightsHasher() for _ in range(2 * self._is_hashed)]
+        for index, stretch in enumerate(self.stretches):
             write(index, arrays := self._arrays_of(stretch))
-            blocks = self.shard._replace(blocks=stretch).by_block(arrays) if hashers else {}
-            weights = [self._weights(arrays, later) for later in range(len(hashers))]
-            return _checksum(arrays), digest.add(starmap(digest.of_block, blocks.items())), weights
-
-        total, hashers = (
-            digest.add([]),
-            [hashes.WeightsHasher() for _ in range(2 * self._is_hashed)],
-        )
-        for checksum, part, weights in each(fill_stretch, range(len(self.stretches))):
-            self._checksums.append(checksum)
-            total += part
-            for hasher, rows in zip(hashers, weights, strict=True):
-                hasher.add(rows)
+            self._checksums.append(_checksum(arrays))
+            if hashers:
+                total += digest.of_blocks(stretch, arrays)
+            for later, hasher in enumerate(hashers):
+                hasher.add(self._weights(arrays, later))
         if hashers:
             first, second = (x.finish(self.quanta(later)) for later, x in enumerate(hashers))
             self.hashes = Hashes(total.tobytes(), (first, second))

@@ -98,7 +98,6 @@ class Workers:
         self.sums = Pool("sums", threads, partial(enter, "reduction"))
         self.answers = Pool("answers", threads)
         self.cores = Pool("updates", threads, partial(enter, "update"))
-        # One large matrix at a time gives its tiles to all cores, so only one needs scratch memory.
         self.matrices = Pool("matrices", 1, partial(enter, "update"))
         self.rebuilds = Pool("rebuilds", max(threads, LEAST_STORE_THREADS))
         self.reads = Pool("reads", MOST_READS)  # of increments, for rebuilds
