@@ -49,7 +49,6 @@ from samebits.transport.key_pairs import KeyPair
 from samebits.transport.pipes import Pipe
 
 GIB = 2**30
-FIRST_BYTES, USUAL_BYTES, TOTAL_BYTES = 1.6, 0.6, 1.1  # for each value of a frame, and of a total
 WHOLE_FETCHES = 8  # hosts, since all that ask for a shard share one array
 
 
@@ -157,7 +156,7 @@ class Run:
 
 
 def _frame_bytes(step: int) -> float:
-    return FIRST_BYTES if step == 1 else USUAL_BYTES
+    return made_up.FIRST_BYTES if step == 1 else made_up.USUAL_BYTES
 
 
 def limit_to(nbytes: int) -> Limit | WholeMachine:
@@ -216,9 +215,7 @@ def main(config, overrides, ranks, gib, limit_gib, no_limit, hosts, lose, leaves
         )
         stack.callback(processes.end_all, [agent])
         stored = acquired[::2] or ours[0][:1]
-        chain = made_up.write_chain(
-            made_up.SparseStore(store), spec, stored, decision(spec, 1), TOTAL_BYTES
-        )
+        chain = made_up.write_chain(made_up.SparseStore(store), spec, stored, decision(spec, 1))
         gauge, loop = Gauge(limit, agent.pid), stack.enter_context(closing(Loop()))
         real = m.Member(name, str(address_of(sock)), context.pair.public, name)
         run = Run(loop, job, real, sorted(set(before) - {name}), agent, gauge)

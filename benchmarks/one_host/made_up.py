@@ -10,12 +10,14 @@ import numpy as np
 from msgspec.structs import replace
 from xxhash import xxh3_128
 
-from samebits.fleet import coding, weight_coding
-from samebits.fleet.host.state import Memory, State
-from samebits.fleet.transfers import Part
+from samebits.fleet import coding, hashes, weight_coding
+from samebits.fleet.host.memory import Memory
+from samebits.fleet.host.state import State
+from samebits.fleet.messages import TryId
+from samebits.fleet.transfers import Frame, HandedShard, Part
 from samebits.fleet.weight_coding import Rows
 from samebits.interop.hf.tensors import downcast
-from samebits.optim.optimizer import Decision
+from samebits.optim.optimizer import Decision, state_shapes
 from samebits.optim.state_shards import StateShard, shards_of
 from samebits.spec import Spec
 from samebits.store.backends.files import Buffer, Store, as_bytes
@@ -24,8 +26,10 @@ from samebits.store.checkpoints.shards import BlockRange, Draft, Shard, cut
 from samebits.store.checkpoints.sums import SumsRecorder
 from samebits.store.hashed import BY_CHECKSUM_FORMAT, encode_hashed
 from samebits.store.log.entries import Checkpoint
+from samebits.system import pages
 from samebits.zero.integer.coding import AT_ONCE
 
+FIRST_BYTES, USUAL_BYTES, TOTAL_BYTES = 1.6, 0.6, 1.1  # for each value of a frame, and of a total
 STORE_RATE = 100e6  # bytes a second, for each upload
 Kind = tuple[tuple[int, ...], np.dtype]
 
@@ -84,9 +88,27 @@ def frame_code(shard: StateShard, value_bytes: float) -> tuple[tuple[Part, ...],
     return tuple(parts), codes, hasher.digest()
 
 
-def zero_state(spec: Spec, shard: StateShard, step: int) -> State:
+class _Untouched(Memory):
     """Pages that are only read take no memory."""
-    return State(spec, shard, step, Memory(2**50))
+
+    def empty(self, nbytes: int) -> np.ndarray:
+        return pages.zeros(nbytes)
+
+
+def zero_state(spec: Spec, shard: StateShard, step: int) -> State:
+    return State(spec, shard, step, _Untouched(0))
+
+
+def state_bytes(spec: Spec, shard: StateShard) -> int:
+    return 4 * sum(map(math.prod, state_shapes(spec, shard.info, shard.shape[0])))
+
+
+def handed(spec: Spec, shard: StateShard, step: int) -> tuple[HandedShard, list[bytes]]:
+    """A state of zeros, and totals that are of no open try."""
+    digest = zero_state(spec, shard, step).seal().hashes.digest
+    parts, codes, checksum = frame_code(shard, TOTAL_BYTES)
+    total = Frame(TryId(0, b""), shard.number, (), 0, parts, checksum)
+    return HandedShard(((step, hashes.of_state(digest)),), (total, total)), 2 * codes
 
 
 class Sink(Store):
@@ -113,7 +135,7 @@ class SparseStore(Store):
 
 
 def write_chain(
-    store: Store, spec: Spec, shards: Sequence[StateShard], decision: Decision, value_bytes: float
+    store: Store, spec: Spec, shards: Sequence[StateShard], decision: Decision
 ) -> tuple[Checkpoint, Checkpoint]:
     """A full save of step 0 and an increment of step 1, with files for only these shards."""
     states, increments = [], []
@@ -122,7 +144,7 @@ def write_chain(
         for part, blocks in enumerate(cut([(x.id, each) for x, each in arrays.items()])):
             states.append(Draft(blocks).write_by_checksum(store, 0, 1, shard.number, part, False))
         recorder = SumsRecorder(spec, describes=shard is shards[0])
-        row = sums(shard.shape[1:], value_bytes)
+        row = sums(shard.shape[1:], TOTAL_BYTES)
         recorder.add_sums(shard.blocks, np.broadcast_to(row, shard.shape).view(_Contiguous))
         recorder.add_decision(decision)
         for part, blocks in enumerate(cut(recorder.take())):

@@ -13,7 +13,6 @@ from samebits.fleet import messages as m
 from samebits.fleet import transfers as t
 from samebits.fleet import weight_coding
 from samebits.fleet.checks.judging import Judge, Judged
-from samebits.fleet.host import acquire
 from samebits.fleet.host.requests import Requests, decode_request
 from samebits.optim.state_shards import shards_of
 from samebits.spec import Spec
@@ -101,8 +100,10 @@ class StandIns:
             case Judge(result=result):
                 answer = Judged(result, False, 0.0)
             case t.FetchShard(number):
-                state = made_up.zero_state(self._spec, self._shards[number], 1).seal()
-                answer, buffers = acquire.hand_over([state], [])
+                answer, buffers = made_up.handed(self._spec, self._shards[number], 1)
+            case t.FetchState(number, _, start, stop):
+                nbytes = made_up.state_bytes(self._spec, self._shards[number])
+                buffers = [bytes(min(stop, nbytes) - start)]
             case t.FetchWeights(number, step, since, hash):
                 answer, kind = t.Weights(since), made_up.kind_of(self._shards[number])
                 if hash != self.weights.hash(kind, step):

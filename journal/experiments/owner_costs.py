@@ -21,7 +21,8 @@ from samebits.arithmetic.precision import Format
 from samebits.fleet import coding, weight_coding
 from samebits.fleet.host import state as states
 from samebits.fleet.host.files import FileWriter
-from samebits.fleet.host.state import Memory, State
+from samebits.fleet.host.memory import Memory
+from samebits.fleet.host.state import State
 from samebits.fleet.host.totals import Total
 from samebits.fleet.host.update import Updater
 from samebits.fleet.host.workers import Workers

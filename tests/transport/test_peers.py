@@ -9,7 +9,7 @@ import pytest
 
 from samebits.system.limits import raise_file_limit
 from samebits.system.loop import Loop
-from samebits.transport import chunks, peers
+from samebits.transport import chunks, intake, peers
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
 from samebits.transport.chunks import Kind
 from samebits.transport.frames import Tag
@@ -381,3 +381,45 @@ def test_a_host_asks_255_peers_and_they_ask_it(fleet):
     asked = [fleet.ask(*pair, repr(pair).encode(), [payload]) for pair in pairs]
     fleet.wait(*asked)
     assert asked == [[(repr(pair).encode()[::-1], payload[::-1])] for pair in pairs]
+
+
+def test_large_requests_wait_for_room_and_others_pass_them(fleet, monkeypatch):
+    monkeypatch.setattr(intake, "INTAKE_BYTES", 3 * MIB)
+    askers, held = [f"host {number}" for number in range(8)], []
+    owner = fleet.add("owner", SHORT, lambda *request: held.append(request[2:]))
+    for name in askers:
+        fleet.add(name, SHORT)
+    fleet.introduce()
+    asked = [fleet.ask(name, "owner", b"", [bytes(MIB)]) for name in askers]
+    fleet.loop.run(lambda: len(held) == 3)
+    fleet.ticks("owner", 2 * owner._patience)
+    assert len(held) == 3 and not any(host.stalled() for host in fleet.hosts.values())
+    for name in askers:
+        fleet.ask(name, "owner", urgent=True)
+    fleet.loop.run(lambda: len(held) == 3 + 8)
+    held[:] = [each for each in held if each[0]]
+    for answered in range(8):
+        fleet.loop.run(lambda answered=answered: len(held) > answered)
+        assert len(held) <= answered + 3
+        held[answered][1](b"", [])
+    fleet.wait(*asked)
+    assert asked == [[(b"", b"")]] * 8
+
+
+@pytest.mark.parametrize("fault", ["silent", "gone"])
+def test_an_asker_that_stops_in_its_turn_holds_up_no_other(fleet, monkeypatch, fault):
+    monkeypatch.setattr(intake, "INTAKE_BYTES", MIB)
+    monkeypatch.setattr(peers, "SILENT_TICKS", 4 if fault == "silent" else 10**6)
+    for name in "a", "b", "owner":
+        fleet.add(name)
+    fleet.introduce()
+    relay = Relay(fleet, "owner")
+    relay.most["to"] = MIB
+    fleet.hosts["a"].set_members(fleet.members)
+    stuck = fleet.ask("a", "owner", b"", [bytes(2 * MIB)])
+    fleet.loop.run(lambda: relay.passed >= MIB)
+    other = fleet.ask("b", "owner", b"", [bytes(2 * MIB)])
+    if fault == "gone":
+        fleet.hosts["owner"].set_members({"b": fleet.members["b"]})
+    fleet.wait(other)
+    assert other == [(b"", bytes(2 * MIB))] and stuck in ([], [FAILED])

@@ -10,6 +10,7 @@ from samebits.config import LayoutWishes
 from samebits.errors import NoMemory
 from samebits.fleet.compute.memory import RING_BYTES, scratch_values
 from samebits.fleet.compute.replicas import MOST_WAITING_BYTES
+from samebits.fleet.host.memory import CODED_TOTALS, PLAIN_TOTALS
 from samebits.fleet.shape import Shape
 from samebits.layout.layout import HostShape, Layout
 from samebits.optim import matrices, newton_schulz, optimizer
@@ -106,7 +107,7 @@ def _leaner(
     yield (shape := replace(shape, recompute=float(bool(wishes.recompute))))
     yield (shape := replace(shape, copies=1))
     if not host.diskless:
-        yield (shape := replace(shape, owner_bytes=sizes.busy_totals))
+        yield (shape := replace(shape, owner_bytes=sizes.coded_totals))
     passing = LEAST_RESULTS * max(sizes.attention, default=0) * shape.replicas
     yield (shape := replace(shape, recompute=ALL_BLOCKS, attention_bytes=passing))
     yield (shape := replace(shape, shortened=FEWEST_SHORTENED))
@@ -160,10 +161,11 @@ class _Sizes:
             """The least loaded host takes the next shard, so hosts differ by about half of one."""
             return min(1.0, 1 / hosts + self._largest / 2 / values)
 
-        self.owner_of_all = STATES * checkpoint_bytes(spec) + OPEN_STEPS * 4 * values
+        self.owner_of_all = STATES * checkpoint_bytes(spec) + (PLAIN_TOTALS + CODED_TOTALS) * values
         self.owner = int(owned(hosts) * self.owner_of_all)
-        self.owner_of_survivors = int(owned(math.ceil(SURVIVING * hosts)) * self.owner_of_all)
-        self.busy_totals = int(owned(hosts) * 4 * values)  # to which every leaf of a step adds
+        of_survivors = owned(math.ceil(SURVIVING * hosts))
+        self.owner_of_survivors = int(of_survivors * self.owner_of_all)
+        self.coded_totals = int(of_survivors * CODED_TOTALS * values)
         results = (
             kind for x, kind in zip(graph.nodes, graph.types, strict=True) if x.op == "attention"
         )

@@ -8,6 +8,7 @@ from xxhash import xxh3_128_digest
 
 from samebits.arithmetic.floats import Array
 from samebits.fleet import hashes
+from samebits.fleet.host.memory import Sums
 from samebits.fleet.transfers import Part
 from samebits.store.checkpoints.sums import CODE_SLACK
 from samebits.zero.integer import coding
@@ -37,7 +38,7 @@ def checksum(payload: Payload) -> bytes:
     return xxh3_128_digest(payload)
 
 
-def add(total_rows: Array, first_row: int, parts: Sequence[Part], payload: Payload) -> None:
+def add(total_rows: Sums, first_row: int, parts: Sequence[Part], payload: Payload) -> None:
     """Adds a frame to the contiguous int32 total of a parameter's rows from `first_row` on.
 
     Raises ValueError if it doesn't fit them. The total may then hold some of it.
@@ -46,15 +47,17 @@ def add(total_rows: Array, first_row: int, parts: Sequence[Part], payload: Paylo
     _require_fit(parts, range(first_row, first_row + len(total_rows)), len(codes))
     for part in parts:
         code, codes = codes[: part.size], codes[part.size :]
-        rows = total_rows[part.start - first_row : part.stop - first_row]
-        if not part.touched:
-            coding.add([rows], code)
-            continue
-        bits = np.unpackbits(np.frombuffer(part.touched, np.uint8), bitorder="little")
-        touched = np.flatnonzero(bits[: len(rows)])
+        place = slice(part.start - first_row, part.stop - first_row)
+        rows, touched = total_rows[place], _touched(part)
         some = rows[touched]
         coding.add([some], code)
-        rows[touched] = some
+        rows[touched] = some  # NumPy copies nothing onto itself.
+        total_rows[place] = rows
+
+
+def _touched(part: Part) -> Array | slice:
+    bits = np.unpackbits(np.frombuffer(part.touched, np.uint8), bitorder="little")
+    return np.flatnonzero(bits[: part.stop - part.start]) if part.touched else slice(None)
 
 
 def _require_fit(parts: Sequence[Part], rows: range, nbytes: int) -> None:

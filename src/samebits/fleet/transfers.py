@@ -82,6 +82,15 @@ class FetchShard(Struct, frozen=True, tag=True):
     tenure: Serial
 
 
+class FetchState(Struct, frozen=True, tag=True):
+    """Some bytes of a handed state. They come with `Done`, unless the donor has dropped it."""
+
+    shard: int
+    step: int
+    start: int
+    stop: int
+
+
 class Done(Struct, frozen=True, tag=True):
     pass
 
@@ -101,7 +110,7 @@ class Weights(Struct, frozen=True, tag=True):
 
 
 class HandedShard(Struct, frozen=True, tag=True):
-    """The payload has each of the `states`, and then each of the `totals`, coded as a frame.
+    """The payload has each of the `totals`, coded as a frame. The heir then fetches the `states`.
 
     A state is named by its step and its `hashes.of_state`. Earlier ones are those of full saves.
     """
@@ -110,5 +119,5 @@ class HandedShard(Struct, frozen=True, tag=True):
     totals: tuple[Frame, ...]
 
 
-Request = Deliver | Offer | FetchWeights | FetchShard
+Request = Deliver | Offer | FetchWeights | FetchShard | FetchState
 Answer = Done | Later | Lacking | Weights | HandedShard

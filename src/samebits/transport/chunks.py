@@ -1,18 +1,21 @@
 """Messages of any size on one link, cut into chunks so that an urgent one can pass a large one.
 
 A message is a frame with its header, and then its payload's chunks. Its number names it in both.
+An asker's large payload waits until the other end's `Intake` has room.
 All of this runs in the loop's thread.
 """
 
 from collections import deque
 from collections.abc import Callable, Iterator
 from enum import IntEnum
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from samebits.system.loop import Callback, Loop
 from samebits.transport.frames import RECORD_BYTES, BadFrame, Header, Tag, cut
+from samebits.transport.intake import UNASKED_BYTES, Intake
 from samebits.transport.link import MEMORY_BYTES, Link, views
 
 CHUNK_BYTES = RECORD_BYTES
@@ -28,6 +31,7 @@ class Kind(IntEnum):
     PING = 3
     PONG = 4  # bytes have come from you
     MOVING = 5  # and some of them were of messages
+    ROOM = 6  # for the payload of your last bulk message
 
 
 class Message(NamedTuple):
@@ -38,7 +42,10 @@ class Message(NamedTuple):
 
 
 class Channel:
-    """One end of a link. It counts the `moves` of messages in either direction."""
+    """One end of a link. It counts the `moves` of messages in either direction.
+
+    The end that is asked has an `intake`.
+    """
 
     limit = MAX_HEADER_BYTES
 
@@ -48,6 +55,7 @@ class Channel:
         on_message: Callable[["Channel", Message], None],
         on_close: Callable[["Channel"], None],
         link: Link,
+        intake: Intake | None = None,
     ) -> None:
         self.link, self.moves = link, 0
         link.receiver = self
@@ -57,7 +65,9 @@ class Channel:
         self._bulk: deque[Iterator[tuple[Tag, list[memoryview]]]] = deque()
         self._pumping = self._closed = self._in_message = self._got_message = False
         self._coming: dict[int, tuple[Message, int]] = {}  # and how much of each is here
-        self._received_bytes = 0
+        self._received_bytes = self._unheard = 0
+        self._intake, self._awaits_room = intake, False
+        self._large: tuple[Channel, int] | None = None  # the request whose payload is to come
 
     def send(self, number: int, header: bytes, parts: list[memoryview], urgent: bool) -> None:
         """`parts` must not change until the other end has them."""
@@ -66,6 +76,7 @@ class Channel:
         size = sum(map(len, parts))
 
         def frames() -> Iterator[tuple[Tag, list[memoryview]]]:
+            self._awaits_room |= _needs_room(size, urgent) and not self._intake
             yield Tag(Kind.URGENT if urgent else Kind.BULK, number, size), views([header])
             for chunk in cut(parts, CHUNK_BYTES):
                 yield Tag(Kind.CHUNK, number), chunk
@@ -85,10 +96,20 @@ class Channel:
             self._moved()
         return heard
 
-    def acknowledge(self) -> None:
-        """Tell the other end that its bytes arrive, if they do."""
-        if self.look() and self.link.idle:
-            self.link.send(Tag(Kind.MOVING if self._got_message else Kind.PONG), [], self._sent)
+    def acknowledge(self, queue_moves: bool, silent_ticks: int) -> None:
+        """At each tick, tell the asker that its bytes arrive, if they do, or that its turn nears.
+
+        After so many `silent_ticks`, its payload holds up no other.
+        """
+        assert self._intake
+        is_heard, is_waiting = self.look(), self._intake.is_waiting(self._large)
+        self._unheard = 0 if is_heard or is_waiting or not self._large else self._unheard + 1
+        if self._unheard == silent_ticks:
+            self._intake.end(self._large)
+        nears = is_waiting and queue_moves
+        if (is_heard or nears) and self.link.idle:
+            is_moving = self._got_message or nears
+            self.link.send(Tag(Kind.MOVING if is_moving else Kind.PONG), [], self._sent)
             self._got_message = False
 
     def close(self) -> None:
@@ -97,6 +118,8 @@ class Channel:
         self._urgent.clear()
         self._bulk.clear()
         self._coming.clear()
+        if self._intake:
+            self._intake.end(self._large)
 
     def closed(self, link: Link, reason: str) -> None:
         self.close()
@@ -109,10 +132,14 @@ class Channel:
             return self._room_for_chunk(number, header.size)
         if self._in_message:
             return self._room_for_header(number, header.size, size, kind == Kind.URGENT)
-        if header.size or kind > Kind.MOVING:
+        if header.size or kind > Kind.ROOM:
             raise BadFrame(f"it sent a frame of kind {kind} with {header.size} bytes")
-        self.moves += kind == Kind.MOVING
-        return [], lambda: None
+        self.moves += kind >= Kind.MOVING
+        return [], self._on_room if kind == Kind.ROOM else lambda: None
+
+    def _on_room(self) -> None:
+        self._awaits_room = False
+        self._pump()
 
     def _room_for_header(
         self, number: int, header_bytes: int, payload_bytes: int, urgent: bool
@@ -136,10 +163,16 @@ class Channel:
     def _arrived(self, message: Message, size: int) -> None:
         self._moved()
         self._in_message = False
-        if size < len(message.payload):
-            self._coming[message.number] = message, size
-        else:
+        request = self, message.number
+        if size == len(message.payload):
+            self._large = None if request == self._large else self._large
             self._on_message(self, message)
+            return
+        self._coming[message.number] = message, size
+        if self._intake and not size and _needs_room(len(message.payload), message.urgent):
+            self._large = request
+            admit = partial(self.link.send, Tag(Kind.ROOM), [], self._sent)
+            self._intake.ask(request, len(message.payload), admit)
 
     def _moved(self) -> None:
         self.moves += 1
@@ -147,7 +180,7 @@ class Channel:
 
     def _sent(self) -> None:
         """The link's lock is held, so nothing can be sent from here."""
-        if not self._pumping and (self._urgent or self._bulk):
+        if not self._pumping and any(self._queues()):
             self._loop.soon(self._pump)
 
     def _pump(self) -> None:
@@ -161,10 +194,17 @@ class Channel:
         if self.link.idle:
             self._sent()
 
+    def _queues(self) -> list[deque[Iterator[tuple[Tag, list[memoryview]]]]]:
+        return [self._urgent] if self._awaits_room else [self._urgent, self._bulk]
+
     def _next_frame(self) -> tuple[Tag, list[memoryview]] | None:
-        for queue in (self._urgent, self._bulk):
+        for queue in self._queues():
             while queue:
                 if frame := next(queue[0], None):
                     return frame
                 queue.popleft()
         return None
+
+
+def _needs_room(payload_bytes: int, urgent: bool) -> bool:
+    return payload_bytes > UNASKED_BYTES and not urgent

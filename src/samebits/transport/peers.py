@@ -18,6 +18,7 @@ from samebits.system.loop import Callback, Loop
 from samebits.transport.addresses import Address
 from samebits.transport.chunks import Channel, Message
 from samebits.transport.frames import BadFrame, Credentials, derive_key
+from samebits.transport.intake import Intake
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.link import Link, Listener, views
 
@@ -97,6 +98,7 @@ class Peers:
         self._peers: dict[str, _Peer] = {}
         self._turns: dict[_Peer, None] = {}  # those with a queue, the next one first
         self._accepted: dict[Channel, str] = {}
+        self._intake, self._admitted = Intake(), 0  # by the last tick
         self._in_flight = 0  # of the peers that are not silent
         self._numbers = itertools.count()
         self._makers = ThreadPoolExecutor(2, "payloads")
@@ -262,7 +264,7 @@ class Peers:
         self._account(peer, -peer.in_flight, 0)
 
     def _welcome(self, link: Link) -> Channel:
-        channel = Channel(self._loop, self._asked, self._accepted.__delitem__, link)
+        channel = Channel(self._loop, self._asked, self._accepted.__delitem__, link, self._intake)
         name = self._names.get(link.peer, "")
         if self._is_member(link.peer, link.peer_key):
             self._accepted[channel] = name
@@ -272,17 +274,22 @@ class Peers:
 
     def _asked(self, channel: Channel, request: Message) -> None:
         def answer(header: bytes, buffers: Buffers) -> None:
-            parts = views(buffers)
-            self._loop.soon(lambda: channel.send(request.number, header, parts, request.urgent))
+            self._loop.soon(partial(send, header, views(buffers)))
 
+        def send(header: bytes, parts: list[memoryview]) -> None:
+            self._intake.end((channel, number))
+            channel.send(number, header, parts, urgent)
+
+        number, urgent = request.number, request.urgent  # `answer` must not keep the payload.
         self._on_request(self._accepted[channel], bytes(request.header), request.payload, answer)
 
     def _tick(self) -> None:
         if self._closed:
             return
         self._loop.later(self._tick_seconds, self._tick)
+        queue_moves, self._admitted = self._intake.admitted > self._admitted, self._intake.admitted
         for channel in self._accepted:
-            channel.acknowledge()
+            channel.acknowledge(queue_moves, SILENT_TICKS)
         for peer in self._peers.values():
             peer.failed = False
             self._look_at(peer)

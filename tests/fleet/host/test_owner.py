@@ -7,7 +7,8 @@ import pytest
 
 from samebits import Optimizer, nn
 from samebits.config import Train
-from samebits.fleet.host import state, update
+from samebits.fleet import weight_coding
+from samebits.fleet.host import coded_sums, memory, state, update
 from samebits.fleet.weight_coding import Rows
 from samebits.job import Job
 from samebits.models import LoRA
@@ -51,7 +52,9 @@ def small_parts(monkeypatch):
     """So that a small model has several shards a parameter, stretches a shard, and tiles."""
     monkeypatch.setattr(state_shards, "MOST_BLOCKS", 3)
     monkeypatch.setattr(state, "STRETCH_VALUES", 5000)
-    monkeypatch.setattr(state, "LEAST_FILE_BYTES", 1000)
+    monkeypatch.setattr(memory, "LEAST_FILE_BYTES", 1000)
+    monkeypatch.setattr(coded_sums, "RUN_VALUES", 700)
+    monkeypatch.setattr(weight_coding, "RUN_VALUES", 3000)
     monkeypatch.setattr(update, "TILED_SIDE", 128)
     monkeypatch.setattr(update, "LARGE_VALUES", 1000)
 

@@ -1,6 +1,5 @@
 """What owners do about flipped bits, wrong hosts, slow saves, and files that are gone."""
 
-import mmap
 import threading
 from functools import cache
 from pathlib import Path
@@ -12,7 +11,7 @@ from msgspec.structs import replace
 import samebits
 from samebits.errors import Diverged
 from samebits.fleet import transfers as t
-from samebits.fleet.host import acquire, state, update
+from samebits.fleet.host import acquire, update
 from samebits.fleet.host.acquire import ChainDamaged, MissedHash
 from samebits.fleet.host.totals import Total
 from samebits.fleet.weight_coding import Rows
@@ -21,7 +20,6 @@ from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.shards import Draft, check_shard
 from tests.fleet.host.owners import Fleet, Recorded
 from tests.fleet.host.test_owner import JOBS, STEPS, check_every_checkpoint
-from tests.reference.short_memory import needs_a_disk
 from tests.store.writer import flip
 
 pytestmark = pytest.mark.slow
@@ -96,11 +94,10 @@ def test_a_flipped_state_is_not_saved_handed_over_or_served(use, tmp_path):
 
 
 def test_a_state_that_changed_on_its_way_to_an_heir_is_rebuilt(tmp_path, monkeypatch):
-    def spoiled(*arguments, real=acquire.hand_over):
-        handed, (first, *rest) = real(*arguments)
-        return handed, [first ^ 1, *rest]
+    def spoiled(*arguments, real=acquire.piece_of):
+        return [piece ^ 1 for piece in real(*arguments)]
 
-    monkeypatch.setattr(acquire, "hand_over", spoiled)
+    monkeypatch.setattr(acquire, "piece_of", spoiled)
     with Fleet(recorded(), tmp_path, save_every=100) as fleet:
         fleet.stop_at(2)
         store = HeldSaves(fleet)
@@ -237,15 +234,18 @@ def test_owners_go_on_from_what_the_reference_saved(name, uncapped, tmp_path):
     assert bool(frozen) == (name == "lora")
 
 
-@needs_a_disk
-def test_states_past_the_budget_are_files_and_memory_is_used_again():
-    def is_a_file(array):
-        return isinstance(array.base, mmap.mmap)
+@pytest.mark.parametrize("is_whole", [True, False])
+def test_a_state_comes_in_pieces_or_else_from_the_store(is_whole, tmp_path, monkeypatch):
+    def some(state, request, real=acquire.piece_of):
+        starts.add(request.start)
+        return real(state, request) if is_whole or not request.start else []
 
-    memory = state.Memory(budget=5 * state.LEAST_FILE_BYTES)
-    arrays = [memory.zeros(2 * state.LEAST_FILE_BYTES) for _ in range(3)]
-    assert [*map(is_a_file, arrays)] == [False, False, True]
-    view = arrays.pop(0)[:10]
-    assert is_a_file(memory.zeros(2 * state.LEAST_FILE_BYTES))
-    del view
-    assert not is_a_file(memory.zeros(2 * state.LEAST_FILE_BYTES))
+    starts = set()
+    monkeypatch.setattr(acquire, "PIECE_BYTES", 5000)
+    monkeypatch.setattr(acquire, "piece_of", some)
+    with Fleet(recorded(), tmp_path, save_every=100) as fleet:
+        fleet.stop_at(2)
+        store = HeldSaves(fleet)
+        fleet.hosts["h1"].leaves_at = fleet.now
+        fleet.go_on()
+        assert len(starts) > 1 and bool(store.read) != is_whole

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from samebits.errors import Diverged
 from samebits.fleet import coding
-from samebits.fleet.host.state import Memory
+from samebits.fleet.host.memory import Memory
 from samebits.fleet.host.totals import Total
 from samebits.fleet.messages import TryId
 from samebits.fleet.transfers import Frame, Term

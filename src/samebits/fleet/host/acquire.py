@@ -15,17 +15,18 @@ import numpy as np
 
 from samebits.errors import Damaged, Diverged
 from samebits.fleet import hashes
-from samebits.fleet.host.state import Memory, State
+from samebits.fleet.host.memory import Memory
+from samebits.fleet.host.state import State
 from samebits.fleet.host.totals import ChangedFrame, Total
 from samebits.fleet.host.update import LARGE_VALUES, Updater, with_step
 from samebits.fleet.host.workers import REBUILD, Workers
 from samebits.fleet.messages import Commit, TryId
-from samebits.fleet.transfers import HandedShard
+from samebits.fleet.transfers import FetchState, HandedShard
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.optim import optimizer
 from samebits.optim.optimizer import Floats
-from samebits.optim.state_shards import StateShard
+from samebits.optim.state_shards import StateShard, shards_of
 from samebits.store.backends.files import Buffer, Store, as_bytes
 from samebits.store.checkpoints.frozen import FrozenWeights
 from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
@@ -33,9 +34,14 @@ from samebits.store.checkpoints.sums import CodedRows, LoggedSteps
 from samebits.store.log.entries import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.system import recycling
+from samebits.system.spool import Bytes
 
 Result = TypeVar("Result")
 
+Fetch = Callable[[FetchState], Future[Bytes]]  # which is empty if the donor can't give it
+
+PIECE_BYTES = 8 << 20  # of a handed state
+REBUILT_VALUES = 1 << 27  # of large shards at once, or else two of them
 AHEAD_VALUES = 1 << 25  # whose coded sums a rebuild reads before it needs them, or one increment's
 
 
@@ -113,6 +119,8 @@ class Rebuilder:
         self._read_shard = FrozenWeights(store, job.spec, job.weights, ()).read_shard
         # If all shared the link, all would arrive at the end, and the cores would wait until then.
         self._large_base = threading.Lock()
+        largest = max(shard.size for shard in shards_of(job.spec))
+        self._large = threading.Semaphore(max(2, REBUILT_VALUES // largest))
 
     def rebuild(
         self,
@@ -128,6 +136,17 @@ class Rebuilder:
         """
         if not chain.parts:
             return [self._initial(shard)]
+        with self._large if shard.size >= LARGE_VALUES else nullcontext():
+            return self._from_chain(shard, chain, start, unsaved, is_wanted)
+
+    def _from_chain(
+        self,
+        shard: StateShard,
+        chain: Chain,
+        start: State | None,
+        unsaved: Collection[int],
+        is_wanted: Callable[[], bool],
+    ) -> list[State]:
         steps = [part.step for part in chain.parts]
         kept = sorted({*steps}.intersection(unsaved) | {steps[-1]})
         if not (start and start.step in steps and start.step <= kept[0]):
@@ -143,7 +162,7 @@ class Rebuilder:
 
         later = range(steps.index(start.step) + 1, len(steps))
         reads = (partial(_noting_damage, steps[at - 1], partial(read, at)) for at in later)
-        sums = self._ahead(reads, max(1, AHEAD_VALUES // shard.size))
+        sums = _ahead(map(self._workers.reads.submit, reads), max(1, AHEAD_VALUES // shard.size))
         state, found = start, [start] * (start.step in kept)
         del start
         for logged, rows in sums:
@@ -154,16 +173,6 @@ class Rebuilder:
             state = self._updater.submit(logged.spec, shard, work, REBUILD).result()
             found += [state] * (state.step in kept)
         return found
-
-    def _ahead(self, reads: Iterable[Callable[[], Result]], count: int) -> Iterator[Result]:
-        """Their results. So many more are being read while the caller works on one."""
-        pending = deque[Future[Result]]()
-        for read in reads:
-            pending.append(self._workers.reads.submit(read))
-            if len(pending) > count:
-                yield pending.popleft().result()
-        while pending:
-            yield pending.popleft().result()
 
     def _initial(self, shard: StateShard) -> State:
         def write(index: int, arrays: list[Floats]) -> None:
@@ -201,38 +210,71 @@ class Rebuilder:
         return state
 
 
-def hand_over(states: Sequence[State], totals: Iterable[Total]) -> tuple[HandedShard, list[Buffer]]:
-    """The donor's side. The heir checks each hash again, so the states may leave uncopied."""
+def hand_over(
+    states: Sequence[State], totals: Iterable[Total], memory: Memory
+) -> tuple[HandedShard, list[Buffer]]:
+    """The donor's side. The codes may wait long for the link, so they count as the owner's."""
     for state in states:
         state.check()
-    frames = [total.as_frame() for total in totals]
+    frames, buffers = [], list[Buffer]()
+    for frame, code in map(Total.as_frame, totals):
+        frames.append(frame)
+        buffers.append(kept := memory.empty(len(code)))
+        kept.data[:] = code
     named = tuple((state.step, hashes.of_state(state.hashes.digest)) for state in states)
-    buffers: list[Buffer] = [*(state.data for state in states), *(code for _, code in frames)]
-    return HandedShard(named, tuple(frame for frame, _ in frames)), buffers
+    return HandedShard(named, tuple(frames)), buffers
 
 
-def take_over(
-    handed: HandedShard,
-    payload: Buffer,
-    donor: str,
-    new_state: Callable[[int], State],
-    totals: Mapping[TryId, Total],
-) -> list[State]:
-    """The heir's side. It adds to those `totals`, and returns the states that arrived intact."""
-    rest, states = as_bytes(payload), []
-    for step, hash in handed.states:
-        state = new_state(step)
-        data, rest = rest[: len(state.data)], rest[len(state.data) :]
-        state.data[: len(data)] = np.asarray(data)
-        if hashes.of_state(state.seal().hashes.digest) == hash:
-            states.append(state)
+def piece_of(state: State, request: FetchState) -> list[Buffer]:
+    """A copy, so that the loop never waits for a disk. The heir checks the whole state's hash."""
+    return [state.data[request.start : request.stop].copy()]
+
+
+def take_totals(
+    handed: HandedShard, payload: Buffer, donor: str, totals: Mapping[TryId, Total]
+) -> None:
+    rest = as_bytes(payload)
     for frame in handed.totals:
         size = sum(part.size for part in frame.parts)
         code, rest = rest[:size], rest[size:]
         if frame.id in totals:
             with suppress(ChangedFrame):  # Its terms are then sent or computed again.
                 totals[frame.id].add(frame, code, donor)
+
+
+def take_states(
+    handed: HandedShard, new_state: Callable[[int], State], fetch: Fetch
+) -> list[State]:
+    """Those that arrive intact. One piece is on its way while the last is written."""
+
+    def fill(state: State) -> bool:
+        starts = range(0, len(state.data), PIECE_BYTES)
+        asked = (
+            fetch(FetchState(state.shard.number, state.step, x, x + PIECE_BYTES)) for x in starts
+        )
+        for start, piece in zip(starts, _ahead(asked, 1), strict=True):
+            room = state.data[start : start + PIECE_BYTES]
+            if len(piece) != len(room):
+                return False
+            room.data[:] = piece
+        return True
+
+    states = []
+    for step, hash in handed.states:
+        if fill(state := new_state(step)) and hashes.of_state(state.seal().hashes.digest) == hash:
+            states.append(state)
     return states
+
+
+def _ahead(futures: Iterable[Future[Result]], count: int) -> Iterator[Result]:
+    """Their results. So many more are under way while the caller works on one."""
+    pending = deque[Future[Result]]()
+    for future in futures:
+        pending.append(future)
+        if len(pending) > count:
+            yield pending.popleft().result()
+    while pending:
+        yield pending.popleft().result()
 
 
 def _noting_damage(loaded: int, read: Callable[[], Result]) -> Result:

@@ -1,6 +1,6 @@
 """An owner's files in the store: a shard's sums for an increment, and its state for a full save."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from samebits.fleet.host.acquire import Chain
 from samebits.fleet.host.state import State
@@ -10,7 +10,7 @@ from samebits.job import Job
 from samebits.optim.optimizer import Decision
 from samebits.store.backends.files import Store
 from samebits.store.checkpoints import frozen
-from samebits.store.checkpoints.shards import Draft, Shard, cut
+from samebits.store.checkpoints.shards import SHARD_BYTES, Blocks, Draft, Shard, cut
 from samebits.store.checkpoints.sums import SumsRecorder
 
 Files = tuple[Shard, ...]
@@ -33,19 +33,29 @@ class FileWriter:
         decision: Decision | None,
     ) -> Files:
         """Any whole total of that shard, and any decision."""
-        recorder = SumsRecorder(self._spec, describes=decision is not None)
-        if total:
-            recorder.add_sums(total.shard.blocks, total.sums)
-        if decision:
-            recorder.add_decision(decision)
-        drafts = [Draft(blocks) for blocks in cut(recorder.take())]
+        files = []
+        for part, blocks in enumerate(self._files_of(total, decision)):
+            place = step, generation, number, part
+            files.append(Draft(blocks).write_by_checksum(self._store, *place, True))
+            self._workers.note_move()
         if total:
             total.check()
-        files = []
-        for part, draft in enumerate(drafts):
-            files.append(draft.write_by_checksum(self._store, step, generation, number, part, True))
-            self._workers.note_move()
         return tuple(files)
+
+    def _files_of(self, total: Total | None, decision: Decision | None) -> Iterator[Blocks]:
+        """Each file's blocks, which are coded only once the last file has gone."""
+        recorder = SumsRecorder(self._spec, describes=False)
+        if total:
+            shard = total.shard
+            for at in range(0, len(shard.blocks), recorder.run_blocks):
+                run = shard.blocks[at : at + recorder.run_blocks]
+                recorder.add_sums(run, total.rows(shard.within(run.rows.start, run.rows.stop)))
+                if recorder.nbytes > SHARD_BYTES / 2:
+                    yield from cut(recorder.take())
+        describer = SumsRecorder(self._spec, describes=decision is not None)
+        if decision:
+            describer.add_decision(decision)
+        yield from cut([*recorder.take(), *describer.take()])
 
     def write_state(
         self, state: State, generation: int, chain: Chain, is_wanted: Callable[[], bool]

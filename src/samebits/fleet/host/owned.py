@@ -18,8 +18,9 @@ from samebits.fleet import messages as m
 from samebits.fleet import transfers as t
 from samebits.fleet.host import acquire
 from samebits.fleet.host.files import Files, FileWriter
+from samebits.fleet.host.memory import Memory
 from samebits.fleet.host.serving import Reply, WeightServer
-from samebits.fleet.host.state import Memory, State
+from samebits.fleet.host.state import State
 from samebits.fleet.host.totals import ChangedFrame, Total
 from samebits.fleet.host.update import Updater
 from samebits.fleet.host.workers import UPDATE, Workers
@@ -68,6 +69,7 @@ class OwnedShard:
         self.tenure: m.Serial | None = None
         self.awaits = ""
         self.facts: list[m.Fact] = []
+        self.handed: dict[int, State] = {}  # which an heir may be fetching, by their steps
         self._state: State | None = None
         self._totals: dict[m.TryId, Total] = {}
         self._summed: m.Summed | None = None
@@ -123,11 +125,24 @@ class OwnedShard:
         if not self._state:
             reply(t.Done(), ())
             return
-        states = list((self._unsaved | {self._state.step: self._state}).values())
-        work = partial(acquire.hand_over, states, list(self._totals.values()))
-        self._workers.then(self._workers.answers.submit(work), lambda answer: reply(*answer))
+        self.handed = self._unsaved | {self._state.step: self._state}
+        states, totals = list(self.handed.values()), list(self._totals.values())
+        work = partial(acquire.hand_over, states, totals, self._shared.memory)
+        self._workers.then(self._workers.hand_overs.submit(work), lambda answer: reply(*answer))
 
-    def take_over(self, handed: t.HandedShard, payload: Buffer) -> None:
+    def serve_state(self, request: t.FetchState, reply: Reply) -> None:
+        if state := self.handed.get(request.step):
+            piece = self._workers.answers.submit(partial(acquire.piece_of, state, request))
+            self._workers.then(piece, partial(reply, t.Done()))
+        else:
+            reply(t.Done(), ())
+
+    def take_over(self, handed: t.HandedShard, payload: Buffer, fetch: acquire.Fetch) -> None:
+        def take_states(_: None) -> None:
+            new_state = partial(State, shared.spec, self.shard, memory=shared.memory)
+            work = partial(acquire.take_states, handed, new_state, fetch)
+            self._run("take over", self._workers.rebuilds.submit(work), taken)
+
         def taken(states: list[State]) -> None:
             if self.tenure == tenure:
                 self.awaits = ""
@@ -135,9 +150,8 @@ class OwnedShard:
 
         shared, tenure = self._shared, self.tenure
         totals = {x.id: total for x in handed.totals if (total := self._total(x.id))}
-        new_state = partial(State, shared.spec, self.shard, memory=shared.memory)
-        work = partial(acquire.take_over, handed, payload, self.awaits, new_state, totals)
-        self._run("take over", self._workers.rebuilds.submit(work), taken)
+        work = partial(acquire.take_totals, handed, payload, self.awaits, totals)
+        self._run("take over", self._workers.sums.submit(work), take_states)
 
     def _run(self, name: str, future: Future[Result], then: Callable[[Result], None]) -> None:
         def finished(result: Result) -> None:

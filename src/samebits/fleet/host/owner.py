@@ -1,6 +1,7 @@
 """A host's shards. It follows the leader's table, and answers other hosts' requests for them."""
 
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 from functools import partial
 
 import msgspec
@@ -10,18 +11,19 @@ from samebits.fleet import messages as m
 from samebits.fleet import transfers as t
 from samebits.fleet.host.acquire import Chain, Rebuilder
 from samebits.fleet.host.files import FileWriter
+from samebits.fleet.host.memory import CODED_TOTALS, Memory
 from samebits.fleet.host.owned import OwnedShard, Shared
+from samebits.fleet.host.requests import Requests
 from samebits.fleet.host.serving import Reply
-from samebits.fleet.host.state import Memory
 from samebits.fleet.host.update import Updater, lanes_for
 from samebits.fleet.host.workers import Workers
 from samebits.job import Job
-from samebits.optim import optimizer
 from samebits.optim.state_shards import shards_of
 from samebits.results.spot_checks import Phase
 from samebits.store.backends.files import Store
 from samebits.store.checkpoints.snapshot import FEWER_BESIDE_COMMITS, shards_at_once
 from samebits.system.loop import Loop
+from samebits.system.spool import Bytes
 from samebits.transport.peers import Peers
 
 ASK_AGAIN_SECONDS = 0.05  # of a donor whose table is older
@@ -94,6 +96,8 @@ class Owner:
         shared.generation = table.serial.generation
         uploads = shards_at_once(max(len(roster.members), 1) * FEWER_BESIDE_COMMITS)
         self._workers.saves.limit = min(uploads, self._threads)
+        ours = (x for x in self._shards if roster.owners[x.number].host == self._me)
+        shared.memory.owns = sum(shard.size for shard in ours if shard.uses)
         # The largest go first, so that no core is left with one at the end.
         for shard in sorted(self._shards, key=lambda each: -each.size):
             self._follow_shard(shard.number, roster.owners[shard.number])
@@ -121,6 +125,8 @@ class Owner:
                     held.hand_over(answer)
                 else:
                     answer(t.Done(), ())
+            case t.FetchState() if held:
+                held.serve_state(request, answer)
             case _:
                 answer(t.Later(), ())
 
@@ -143,7 +149,7 @@ class Owner:
             if owner.donor != self._me:
                 del self._held[number]
         elif held.tenure != owner.tenure:
-            held.tenure, held.awaits = owner.tenure, donor
+            held.tenure, held.awaits, held.handed = owner.tenure, donor, {}
             self._ask_donor(held, owner.tenure)
         elif not donor:
             held.awaits = ""
@@ -163,7 +169,7 @@ class Owner:
         def on_answer(header: bytes, payload: memoryview) -> None:
             match _decode_answer(header):
                 case t.HandedShard() as handed if is_awaited():
-                    held.take_over(handed, payload)
+                    held.take_over(handed, payload, partial(self._fetch_state, held.awaits))
                 case t.Later():
                     self._loop.later(ASK_AGAIN_SECONDS, partial(self._ask_donor, held, tenure))
                 case _:
@@ -171,5 +177,14 @@ class Owner:
 
         if is_awaited():
             request = msgspec.msgpack.encode(t.FetchShard(held.shard.number, tenure))
-            nbytes = 4 * held.shard.size * optimizer.slots(self._shared.spec, held.shard.info)
+            nbytes = CODED_TOTALS * held.shard.size
             self._peers.request(held.awaits, request, tuple, nbytes, on_answer, give_up)
+
+    def _fetch_state(self, donor: str, request: t.FetchState) -> Future[Bytes]:
+        """For any thread."""
+        piece, nbytes = Future[Bytes](), request.stop - request.start
+        send = Requests(self._peers).send
+        self._loop.soon(
+            lambda: send(donor, request, list, nbytes, lambda _, x: piece.set_result(x))
+        )
+        return piece

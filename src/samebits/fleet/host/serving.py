@@ -50,8 +50,7 @@ class WeightServer:
             return known.payload
         if old not in (0, 1):
             return None
-        payload = self._workers.answers.submit(
-            lambda: weight_coding.difference(state.reads(old), state.reads(new))
-        )
+        quanta, runs = map(state.quanta, (old, new)), map(state.reads_by_run, (old, new))
+        payload = self._workers.answers.submit(partial(weight_coding.of_runs, quanta, *runs))
         self._differences[step, since] = _Difference(hash, payload)
         return payload

@@ -5,11 +5,9 @@ likes. journal/fleet-owner.md compares that with an update in place.
 """
 
 import math
-import mmap
 import threading
 import weakref
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
 from itertools import accumulate
 
 import numpy as np
@@ -17,8 +15,9 @@ from xxhash import xxh3_64
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
-from samebits.errors import Diverged, Refused
-from samebits.fleet import hashes
+from samebits.errors import Diverged
+from samebits.fleet import hashes, weight_coding
+from samebits.fleet.host.memory import Memory
 from samebits.fleet.messages import Hashes
 from samebits.fleet.weight_coding import Rows
 from samebits.graph.blocks import BLOCK_ELEMENTS, BlockRun
@@ -27,43 +26,13 @@ from samebits.optim.state_shards import StateShard
 from samebits.results import digest
 from samebits.spec import Spec
 from samebits.store.checkpoints.shards import batches
-from samebits.system import disk_arrays, recycling
+from samebits.system import recycling
 from samebits.zero.working_copy import check_rounding
 
 # That are checked, updated and hashed together. Fewer would fit a core's cache, but each call may
 # have to wait for the interpreter's lock.
 STRETCH_VALUES = 24 * BLOCK_ELEMENTS
-LEAST_FILE_BYTES = 1 << 20
 UNHASHED = Hashes(b"", (b"", b""))
-
-
-class Memory:
-    """Once an owner's arrays have filled its `budget`, further ones are mappings of files."""
-
-    def __init__(self, budget: int) -> None:
-        self._budget = budget
-        self._sizes: dict[object, int] = {}  # One operation on a dict needs no lock.
-
-    @property
-    def used(self) -> int:
-        return sum(self._sizes.copy().values())
-
-    def zeros(self, nbytes: int) -> Array:
-        array = self.empty(nbytes)
-        if not isinstance(array.base, mmap.mmap):  # A new file has zeros, and no page to write.
-            array.fill(0)
-        return array
-
-    def empty(self, nbytes: int) -> Array:
-        if nbytes < LEAST_FILE_BYTES:
-            return np.empty(nbytes, np.uint8)
-        if self.used + nbytes > self._budget:
-            with suppress(Refused):  # Without room on a disk, memory is the only hope.
-                return disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0]
-        array, key = recycling.empty(nbytes)[:], object()
-        self._sizes[key] = nbytes
-        weakref.finalize(array.base, self._sizes.pop, key)
-        return array
 
 
 def stretches_of(shard: StateShard) -> list[BlockRun]:
@@ -91,7 +60,7 @@ class State:
         self.stretches = stretches_of(shard)
         self.hashes = UNHASHED
         self._checksums: list[int] = []
-        self._is_hashed = is_hashed
+        self._is_hashed, self._memory = is_hashed, memory
         self._converted: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
         self._converting = threading.Lock()
 
@@ -138,11 +107,29 @@ class State:
         """What that step reads, checked. Hosts that fetch it at the same time share one array."""
         with self._converting:
             if (weights := self._converted.get(later)) is None:
-                weights = self._converted[later] = self._weights(self.arrays, later)
+                weights = self._converted[later] = self._all_weights(later)
         rows = Rows(weights, self.quanta(later))
         if rows.hash() != self.hashes.weights[later]:
             raise self._changed("")
         return rows
+
+    def reads_by_run(self, later: int) -> Iterator[Array]:
+        """The same weights, for each of `weight_coding.runs`. They are checked after the last."""
+        hasher = hashes.WeightsHasher()
+        for rows in weight_coding.runs(self.shard.shape):
+            hasher.add(weights := self._weights([each[rows] for each in self.arrays], later))
+            yield weights
+        if hasher.finish(self.quanta(later)) != self.hashes.weights[later]:
+            raise self._changed("")
+
+    def _all_weights(self, later: int) -> Array:
+        shape, info = self.shard.shape, self.shard.info
+        if not info.downcast:
+            return self._weights(self.arrays, later)
+        weights = self._memory.empty(2 * self.shard.size).view(info.copy_dtype).reshape(shape)
+        for rows, some in zip(weight_coding.runs(shape), self.reads_by_run(later), strict=True):
+            weights[rows] = some
+        return weights
 
     def _weights(self, arrays: Sequence[Array], later: int) -> Array:
         info = self.shard.info

@@ -10,8 +10,9 @@ import numpy as np
 
 from samebits.arithmetic.floats import Array
 from samebits.errors import Diverged
-from samebits.fleet import coding, hashes
-from samebits.fleet.host.state import Memory, State
+from samebits.fleet import coding, hashes, weight_coding
+from samebits.fleet.host.memory import Memory, Sums
+from samebits.fleet.host.state import State
 from samebits.fleet.host.update import Gradient
 from samebits.fleet.messages import Serial, Summed, TryId
 from samebits.fleet.transfers import Frame, Term
@@ -41,9 +42,15 @@ class Total:
         self._error: Diverged | None = None
 
     @cached_property
-    def sums(self) -> Array:
-        """Made under the lock at the first use, since that may wait for a disk."""
-        return self._memory.zeros(4 * self.shard.size).view(np.int32).reshape(self.shard.shape)
+    def sums(self) -> Sums:
+        """Made under the lock at the first use."""
+        return self._memory.sums(self.shard.shape)
+
+    def rows(self, rows: slice) -> Array:
+        try:
+            return self.sums[rows]
+        except ValueError:
+            raise self._changed() from None
 
     @property
     def is_whole(self) -> bool:
@@ -81,27 +88,26 @@ class Total:
 
     def check(self) -> None:
         """Call it after a use, so that whatever had changed by then is found."""
-        if self._error or hashes.of_sums(self.sums) != self._sum:
-            raise self._error or Diverged(
-                f"This host's sums of {self.shard.info.name} in step {self.id.step} are not those "
-                "of the frames that it was sent. Nothing of that step was committed. If this "
-                "happens again, test that host's memory and processor."
-            )
+        runs = map(self.rows, weight_coding.runs(self.shard.shape))
+        if self._error or sum(map(hashes.of_sums, runs)) % 2**32 != self._sum:
+            raise self._error or self._changed()
 
     def as_frame(self) -> tuple[Frame, bytes]:
         """For an heir."""
         with self._lock:
-            part, code = coding.encode(self.sums, self.shard.rows.start)
+            first, runs = self.shard.rows.start, weight_coding.runs(self.shard.shape)
+            coded = [coding.encode(self.rows(run), first + run.start) for run in runs]
+            parts, code = tuple(part for part, _ in coded), b"".join(code for _, code in coded)
             checksum, terms = coding.checksum(code), tuple(self._terms)
             self.check()
-            return Frame(self.id, self.shard.number, terms, self._flags, (part,), checksum), code
+            return Frame(self.id, self.shard.number, terms, self._flags, parts, checksum), code
 
     def gradient(self, sizes: Array) -> Gradient:
         """What the sums stand for, with these quanta."""
 
         def of_rows(rows: slice) -> Array:
-            values = np.empty(self.sums[rows].shape, np.float32)
-            operations.scale(values, self.sums[rows], sizes[rows])
+            sums = self.rows(rows)
+            operations.scale(values := np.empty(sums.shape, np.float32), sums, sizes[rows])
             return values
 
         return of_rows
@@ -144,6 +150,13 @@ class Total:
             if not (0 <= leaf < self._count and use in self.shard.uses):
                 return f"the step has no term for leaf {leaf} and use {use}"
         return None
+
+    def _changed(self) -> Diverged:
+        return Diverged(
+            f"This host's sums of {self.shard.info.name} in step {self.id.step} are not those of "
+            "the frames that it was sent. Nothing of that step was committed. If this happens "
+            "again, test that host's memory and processor."
+        )
 
     def _misfit(self, sender: str, problem: str) -> Diverged:
         return Diverged(

@@ -8,7 +8,8 @@ from functools import partial
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
-from samebits.fleet.host.state import Memory, State
+from samebits.fleet.host.memory import Memory
+from samebits.fleet.host.state import State
 from samebits.fleet.host.workers import TILE, Workers
 from samebits.optim import matrices, muon, newton_schulz, optimizer
 from samebits.optim.optimizer import Decision

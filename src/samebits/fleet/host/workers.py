@@ -102,6 +102,7 @@ class Workers:
         self.rebuilds = Pool("rebuilds", max(threads, LEAST_STORE_THREADS))
         self.reads = Pool("reads", MOST_READS)  # of increments, for rebuilds
         self.increments = Pool("increments", max(threads, LEAST_STORE_THREADS))
+        self.hand_overs = Pool("hand-overs", 1)  # so that one total at a time is being coded
         self.saves = Pool("saves", 1)
         self._is_closed = False
 

@@ -74,7 +74,7 @@ class SumsRecorder:
 
     def __init__(self, spec: Spec, describes: bool) -> None:
         self._describes = describes
-        self._run_blocks = _run_blocks(spec)
+        self.run_blocks = _run_blocks(spec)
         self._spec_hash = _hash_of(spec) if describes else ""
         self._spec = zlib.compress(spec.encode()) if describes else b""
         self._room = np.empty(0, np.uint8)
@@ -85,8 +85,8 @@ class SumsRecorder:
     def add_sums(self, blocks: Sequence[Block], sums: Array) -> None:
         """`sums` are the whole batch's, for these consecutive blocks of one parameter."""
         first = blocks[0].start
-        for at in range(0, len(blocks), self._run_blocks):
-            run = blocks[at : at + self._run_blocks]
+        for at in range(0, len(blocks), self.run_blocks):
+            run = blocks[at : at + self.run_blocks]
             values = sums[run[0].start - first : run[-1].stop - first].reshape(-1)
             if len(self._room) < most_code_bytes(len(values)):
                 self._room = np.empty(most_code_bytes(len(values)), np.uint8)

@@ -1,0 +1,66 @@
+"""Where an owner's totals and states lie. Every frame writes a total, so totals come first."""
+
+import math
+import time
+import weakref
+from contextlib import suppress
+
+import numpy as np
+
+from samebits.arithmetic.floats import Array
+from samebits.errors import Refused
+from samebits.fleet.host.coded_sums import CodedSums
+from samebits.system import disk_arrays, recycling
+
+LEAST_FILE_BYTES = 1 << 20
+DISK_SECONDS = 1.0  # for spooled frames to make room
+# Bytes a value, in both open steps. A coded total has about 1.1, and 2.3 in a run's first steps.
+PLAIN_TOTALS, CODED_TOTALS = 8, 3
+
+Sums = Array | CodedSums
+
+
+class Memory:
+    """Past the `budget`, states are mappings of files, and totals are coded.
+
+    It leaves room for the totals of the values that the host `owns`, and for those of as many more.
+    """
+
+    def __init__(self, budget: int) -> None:
+        self._budget, self.owns = budget, 0
+        # One operation on a dict needs no lock.
+        self._in_memory: dict[object, int] = {}
+        self._in_files: dict[object, int] = {}
+
+    @property
+    def on_disk(self) -> int:
+        return sum(self._in_files.copy().values())
+
+    def sums(self, shape: tuple[int, ...]) -> Sums:
+        nbytes = 4 * math.prod(shape)
+        if nbytes < LEAST_FILE_BYTES:
+            return np.zeros(shape, np.int32)
+        if self._room() < 0:
+            return CodedSums(shape)
+        sums = recycling.array(shape, np.int32)
+        sums.fill(0)
+        return sums
+
+    def empty(self, nbytes: int) -> Array:
+        if nbytes < LEAST_FILE_BYTES:
+            return np.empty(nbytes, np.uint8)
+        for pause in (0, DISK_SECONDS) if nbytes > self._room() else ():
+            time.sleep(pause)
+            with suppress(Refused):  # Without room on a disk, memory is the only hope.
+                return _counted(disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0], self._in_files)
+        return _counted(recycling.empty(nbytes)[:], self._in_memory)
+
+    def _room(self) -> int:
+        in_states = sum(self._in_memory.copy().values())
+        return self._budget - (PLAIN_TOTALS + CODED_TOTALS) * self.owns - in_states
+
+
+def _counted(array: Array, sizes: dict[object, int]) -> Array:
+    sizes[key := object()] = array.nbytes
+    weakref.finalize(array.base, sizes.pop, key)
+    return array
