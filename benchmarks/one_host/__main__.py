@@ -214,7 +214,8 @@ def main(config, overrides, ranks, gib, limit_gib, no_limit, hosts, lose, leaves
             "agent", partial(be_the_agent, context, limit.enter, inherited), inherited
         )
         stack.callback(processes.end_all, [agent])
-        stored = acquired[::2] or ours[0][:1]
+        # An increment that lacks some of a parameter's rows can't be read.
+        stored = [x for x in acquired[::2] if x.shape == x.info.shape] or ours[0][:1]
         chain = made_up.write_chain(made_up.SparseStore(store), spec, stored, decision(spec, 1))
         gauge, loop = Gauge(limit, agent.pid), stack.enter_context(closing(Loop()))
         real = m.Member(name, str(address_of(sock)), context.pair.public, name)
@@ -224,7 +225,7 @@ def main(config, overrides, ranks, gib, limit_gib, no_limit, hosts, lose, leaves
         click.echo(f"{'':<26}{'seconds':>7}{''.join(f'{x:>9}' for x in columns)}")
         run.start(before, leaves)
         run.step(1, leaves > 0, chain)
-        run.lose(after, [shard.number for shard in acquired[1::2]])
+        run.lose(after, [shard.number for shard in acquired if shard not in stored])
         run.step(2, leaves > 1, chain)
         run.finish()
         click.echo(

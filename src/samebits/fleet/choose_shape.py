@@ -10,6 +10,7 @@ from samebits.config import LayoutWishes
 from samebits.errors import NoMemory
 from samebits.fleet.compute.memory import RING_BYTES, scratch_values
 from samebits.fleet.compute.replicas import MOST_WAITING_BYTES
+from samebits.fleet.host.fetches import WINDOW_BYTES
 from samebits.fleet.host.memory import CODED_TOTALS, PLAIN_TOTALS
 from samebits.fleet.shape import Shape
 from samebits.layout.layout import HostShape, Layout
@@ -22,12 +23,13 @@ from samebits.runtime.program import activation_bytes
 from samebits.runtime.recomputed_blocks import Level
 from samebits.runtime.weights import copy_bytes
 from samebits.spec import Spec
+from samebits.transport.intake import INTAKE_BYTES
 
 SURVIVING = 0.5  # of the fleet, whose hosts must still have room for all shards
 OPEN_STEPS = 2
 STATES = 2  # of each shard: the committed one, and the next. A full save's can wait on a disk.
-# For the shard that an owner updates or takes over: its gradient and directions, or its payload.
-PREPARING_BYTES = 16  # for each value
+# For each value of the largest shard, in a rebuild: the directions, the gradient and coded sums.
+PREPARING_BYTES = 2 + 4 + 3
 LEAST_RESULTS = 2  # of attention, that a replica has in memory on their way to a disk or back
 FEWEST_SHORTENED = 2
 ALL_BLOCKS = 1.01  # recomputed, with the leanest output layer, but no second forward pass
@@ -44,6 +46,7 @@ class Memory(NamedTuple):
     attention: int  # its spooled results
     owner: int  # states and totals
     update: int  # scratch for the largest shard's
+    transfers: int  # frames and weights on their way here
     spool: int
     processes: int
 
@@ -190,6 +193,7 @@ class _Sizes:
             attention=shape.attention_bytes,
             owner=shape.owner_bytes,
             update=PREPARING_BYTES * self._largest + self._muon,
+            transfers=min(INTAKE_BYTES + WINDOW_BYTES, self._trained_weights) + self._largest,
             spool=shape.spool_bytes,
             processes=0,
         )

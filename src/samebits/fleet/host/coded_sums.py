@@ -12,6 +12,7 @@ import numpy as np
 from samebits.arithmetic import _native
 from samebits.arithmetic.floats import Array
 from samebits.store.checkpoints.sums import most_code_bytes
+from samebits.system import recycling
 
 RUN_VALUES = 1 << 17
 
@@ -39,10 +40,11 @@ class CodedSums:
         start, stop, _ = rows.indices(len(self))
         runs = [*self._runs(start, stop)]
         first, last = (runs[0][1], runs[-1][2]) if runs else (start, start)
-        sums = np.zeros((last - first, *self._shape[1:]), np.int32)
+        sums = recycling.array((last - first, *self._shape[1:]), np.int32)
         for run, begin, end in runs:
+            values = sums[begin - first : end - first].reshape(-1)
+            values.fill(0)
             if self._is_written[run]:
-                values = sums[begin - first : end - first].reshape(-1)
                 _native.add_integers(values, self._codes[run].data)
         return sums[start - first : stop - first]
 
