@@ -198,7 +198,7 @@ class _Sizes:
             processes=0,
         )
         layout = Layout((shape.ranks,), shape.tp, (shape.threads,), 1)
-        processes = overhead.Overhead(graph, layout, shape.shortened).on(0)
+        processes = overhead.Overhead(graph, layout, shape.shortened, owners=False).on(0)
         processes += HOST_PROCESS_BYTES + overhead.CONNECTION_BYTES * self._hosts
         return tensors._replace(processes=processes + tensors.total // overhead.PAGE_TABLES)
 

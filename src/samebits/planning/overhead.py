@@ -49,9 +49,18 @@ def block_count(graph: Graph, info: ParameterInfo) -> int:
 
 
 class Overhead:
-    """What a host's processes take, whichever part of the model it has."""
+    """What a host's processes take, whichever part of the model it has.
 
-    def __init__(self, graph: Graph, layout: Layout, most_shortened: int = MOST_SHORTENED) -> None:
+    A fleet's compute ranks are no `owners`, and so never read a manifest.
+    """
+
+    def __init__(
+        self,
+        graph: Graph,
+        layout: Layout,
+        most_shortened: int = MOST_SHORTENED,
+        owners: bool = True,
+    ) -> None:
         self._layout = layout
         blocks = sum(block_count(graph, info) for info in graph.parameters)
         largest_slice = 4 * max(info.real_size for info in graph.parameters) // layout.tp
@@ -60,7 +69,7 @@ class Overhead:
         self._rank = (
             RANK_BYTES
             + CLIENT_BYTES
-            + RANK_BYTES_A_BLOCK * blocks
+            + RANK_BYTES_A_BLOCK * blocks * owners
             + min(SPOT_CHECK_BYTES, largest_slice)
             + (PROGRAM_BYTES_A_NODE + shortened * SHORTENED_BYTES_A_NODE) * len(graph.nodes)
             + CONNECTION_BYTES * (sum(map(bool, layout.ranks)) - 1)
