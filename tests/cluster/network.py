@@ -4,7 +4,7 @@ import ctypes
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 from tests import needs
 
@@ -53,6 +53,11 @@ class Network(ExitStack):
         """Lose what `sender` sends to `receiver`, in silence."""
         self._run(receiver, f"nft add rule ip cut input ip saddr {self.ip(sender)} drop")
 
+    def lose(self, sender, receiver, percent):
+        """As `cut`, for that share of the packets."""
+        rule = f"ip saddr {self.ip(sender)} numgen random mod 100 lt {percent} drop"
+        self._run(receiver, f"nft add rule ip cut input {rule}")
+
     def silence(self, host):
         """Lose all that `host` sends and is sent, for good, as if it had been switched off."""
         chain = "nft add chain ip cut off_{0} '{{ type filter hook {0} priority 0; policy drop; }}'"
@@ -66,14 +71,25 @@ class Network(ExitStack):
 
     def listen(self, host):
         """A socket of this process that listens at the host's address."""
+        return self.call_in(host, lambda: socket.create_server((self.ip(host), 0)))
 
-        def enter_and_listen():  # Only the calling thread enters a network namespace.
+    def call_in(self, host, function):
+        def enter_and_call():  # Only the calling thread enters a network namespace.
             with open(f"/proc/{self._holders[host]}/ns/net") as namespace:
                 assert ctypes.CDLL(None).setns(namespace.fileno(), 0) == 0
-            return socket.create_server((self.ip(host), 0))
+            return function()
 
         with ThreadPoolExecutor(1) as thread:
-            return thread.submit(enter_and_listen).result()
+            return thread.submit(enter_and_call).result()
+
+    @contextmanager
+    def unplugged(self, host):
+        """Gives two devices of the hub: the host's cable, and a free port of the bridge."""
+        pair = f"name spare{host} master hub up type veth peer name free{host}"
+        self._run("hub", f"ip link add {pair} && ip link set dev free{host} up")
+        self._run("hub", f"ip link set dev port{host} nomaster")
+        yield f"port{host}", f"free{host}"
+        self._run("hub", f"ip link del dev spare{host} && ip link set dev port{host} master hub")
 
     def heal(self):
         for host in self._holders.keys() - {"hub"}:

@@ -16,6 +16,7 @@ from tests.promises.backups import Backups
 from tests.promises.check import broken_promises, summary
 from tests.promises.feeding import Feeding
 from tests.promises.fleet import Fleet
+from tests.promises.hardships import Hardships
 from tests.promises.jobs import LARGE_JOBS
 from tests.promises.miscomputing import Miscomputing
 from tests.promises.outliving import on_the_fleets_step
@@ -27,7 +28,7 @@ from tests.promises.troubles import Troubles
 from tests.promises.upgrading import Upgrading
 
 KINDS = {"troubles": Troubles, "wrong": Miscomputing, "scratch": Scratch, "steering": Steering}
-KINDS |= {"backups": Backups, "feed": Feeding}
+KINDS |= {"backups": Backups, "feed": Feeding, "hardships": Hardships}
 
 
 def keep(record, path):
@@ -51,6 +52,7 @@ def keep(record, path):
     "--backups", "kind", flag_value="backups", help="Backups, mixed copies and `recover`."
 )
 @click.option("--feed", "kind", flag_value="feed", help="A run that learns from its own samples.")
+@click.option("--hardships", "kind", flag_value="hardships", help="A fleet's hard cases.")
 @click.option("--fleet", is_flag=True, help="The hosts take the fleet's step.")
 @click.option("--upgrade-from", type=Path, help="A folder with the release that begins the run.")
 @click.option("--with", "conditions", multiple=True, type=click.Choice(CONDITIONS))

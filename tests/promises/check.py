@@ -372,7 +372,7 @@ def hosts_end_as_documented(history):
             allowed.add(75)
         if ("outdated", "host") in hits and re.search("Upgrade samebits|samebits protocol", output):
             allowed.add(2)
-        if ("restored over", "host") in hits:
+        if hits & {("restored over", "host"), ("notice", "host"), ("path", "host")}:
             allowed.add(75)
         if history.store_failed(end["at"], end["at"]):
             allowed.add(75)

@@ -2,10 +2,13 @@
 
 import errno
 import os
+import random
 import time
 from functools import partialmethod
 from pathlib import Path
 from types import FunctionType
+
+from msgspec.structs import replace
 
 from tests.promises.bad import illness
 
@@ -59,6 +62,43 @@ def fleet_step(config):
 
     switch.turn_on()
     Stream.begin_leaf = begin_slowly
+
+
+def unhurried(_):
+    """A fleet's leaves take long but no CPU, so that several storms can share a few cores.
+
+    Such a storm also has fewer readers, and no opening rounds.
+    """
+    from samebits.fleet.compute.stream import Stream
+
+    def begin_slowly(*arguments, begin=Stream.begin_leaf):
+        time.sleep(LEAF_SECONDS)
+        begin(*arguments)
+
+    Stream.begin_leaf = begin_slowly
+
+
+def lean_shapes(config):
+    """Each host of a fleet saves memory in ways of its own, so it keeps much on its local disk."""
+    from samebits.fleet import choice
+    from samebits.fleet.choose_shape import ALL_BLOCKS
+    from samebits.fleet.host import state
+
+    def choose_shape(*arguments, real=choice.choose_shape):
+        shape, pick = real(*arguments), random.choice
+        lean = {"copies": pick([1, 2]), "recompute": pick([0.0, 0.5, ALL_BLOCKS, 1.25])}
+        lean |= {"spool_bytes": pick([20_000, 200_000]), "owner_bytes": pick([0, 0, 1 << 30])}
+        return replace(shape, attention_bytes=pick([0, 4096]), **lean)
+
+    choice.choose_shape, state.LEAST_FILE_BYTES = choose_shape, 1 << 14
+
+
+def wrong_clocks(_):
+    """A host's clocks are days from others', run at another rate, and its date keeps jumping."""
+    draw, date, monotonic = random.Random(os.getsid(0)).uniform, time.time, time.monotonic
+    ahead, rate, days = draw(0, 1e6), draw(0.9, 1.1), draw(-2, 2)
+    time.monotonic = lambda: ahead + rate * monotonic()
+    time.time = lambda: date() + 86400 * days - 3600 * (date() // 20 % 2)
 
 
 def upload_turns(_):

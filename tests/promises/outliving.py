@@ -9,6 +9,7 @@ from tests.promises.storm import MACHINES
 KEEP_EVERY = 20
 CHANGES = ("lose_one", "lose_the_leader", "lose_half", "give_notice", "notify_half", "grow")
 CHANGES += ("pause_one", "cut_a_link", "cut_racks", "lose_two_in_turn", "kill_a_process")
+UNEQUAL = {"ranks": [1, 2, 2, 3, 4], "threads": [1, 2], "tp": [None]}  # Each picks its own degree.
 
 
 class Outliving(Fleet):
@@ -34,7 +35,7 @@ class Outliving(Fleet):
         return super()._prefix(machine) + ["env", *planted] * (not is_released)
 
     def _host(self, role="host", *more, **options):
-        self._shapes = self._own_shapes
+        self._shapes = UNEQUAL if "unequal_hosts" in self.conditions else self._own_shapes
         return super()._host(role, *more, **options)
 
     def _begin(self):
@@ -180,5 +181,7 @@ def workers_of(client):
 
 
 def on_the_fleets_step(kind):
+    if issubclass(kind, Outliving):
+        return kind
     bases = (Outliving,) if issubclass(Outliving, kind) else (Outliving, kind)
     return type(kind.__name__, bases, {})

@@ -32,7 +32,7 @@ class LocalDisk:
 
     def _mount(self):
         self._image.touch()
-        self._run("mkfs.ext4", "-q", "-m0", self._image, "256m")
+        self._run("mkfs.ext4", "-q", "-m0", self._image, "4g")  # A spool leaves 2 GiB free.
         self._run("mount", "-o", "loop", self._image, self.place)
         self._empty = shutil.disk_usage(self._root).used
 

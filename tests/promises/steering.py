@@ -158,7 +158,7 @@ class Steering(Fleet):
 
     def _open(self):
         super()._open()
-        if self._job["train"].get("gradients") == "integer":
+        if self._job["train"].get("gradients") == "integer" and "unhurried" not in self.conditions:
             self.note("round", name="step 1")
             self._spring("step 1", self._start_over)
             self._calm()

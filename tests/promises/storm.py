@@ -38,8 +38,9 @@ ROUNDS += ["slow", "interrupt", "forget", "blackout", "cut_rewind", "churn", "tr
 PLANTED = ("long_steps", "very_long_steps", "upload_turns")
 PLANTED += ("tight_saves", "held_directions", "shaky_mount", "stateless_joiners")
 PLANTED += ("old_authors", "forgotten_hosts", "skipped_padding", "long_evaluations")
+PLANTED += ("lean_shapes", "wrong_clocks", "unhurried")
 CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
-CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups", "two_stages")
+CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups", "two_stages", "unequal_hosts")
 MEMBERS = ("host", "twin", "bad", "finisher", "misfit", "small")
 PROBES = {
     "status": ["status", "--json"],
@@ -222,7 +223,7 @@ class Storm(Recorder):
     def _probe(self):
         while not self._over.is_set():
             for name in PROBES:
-                self._over.wait(0.3) or self._ask(name)
+                self._over.wait(5 if "unhurried" in self.conditions else 0.3) or self._ask(name)
             self._follow()
 
     def _follow(self):
@@ -242,7 +243,8 @@ class Storm(Recorder):
     def _reference_to(self, last):
         self.call("follow", "reference", self.config, "--run", self._reference(), "--until", last)
 
-    def _until(self, condition, what, pause=0.2):
+    def _until(self, condition, what, pause=None):
+        pause = pause or (0.8 if "unhurried" in self.conditions else 0.2)
         deadline = time.monotonic() + PATIENCE
         while not (value := condition()):
             if time.monotonic() > deadline:
@@ -259,7 +261,8 @@ class Storm(Recorder):
         """As many steps as take about the time of `count` short ones."""
         if "very_long_steps" in self.conditions:
             return math.ceil(count / 50)
-        return math.ceil(count / 10) if "long_steps" in self.conditions else count
+        is_long = {"long_steps", "unhurried"} & set(self.conditions)
+        return math.ceil(count / 10) if is_long else count
 
     def _ended(self, clients):
         what = f"clients {[client.number for client in clients]} to end"
@@ -348,11 +351,13 @@ class Storm(Recorder):
     # Rounds
 
     def _open(self):
+        if "unhurried" in self.conditions:
+            return self._calm()
         self.note("round", name="refusals")
         self._ended([self._host("misfit", "3 ranks", ranks=3, tp=3) for _ in range(2)])
         seeds = [{}, {"train.seed": 1000}]
         self._ended([self._host("misfit", "train.seed", seed, **self._pair) for seed in seeds])
-        self._begin()
+        return self._begin()
 
     @property
     def _pair(self):

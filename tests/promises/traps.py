@@ -11,7 +11,10 @@ def lay(folder):
 
     The rank that springs it appends its own id, and waits until the storm has removed the file.
     """
+    from samebits.cluster.protocol.fleet.committer import FleetCommitter
+    from samebits.cluster.protocol.fleet.monitor import FleetMonitor
     from samebits.fleet.compute.stream import Stream
+    from samebits.fleet.host import acquire
     from samebits.fleet.host.files import FileWriter
     from samebits.fleet.host.update import Updater
     from samebits.store.checkpoints.snapshot import Snapshot
@@ -44,3 +47,12 @@ def lay(folder):
     before(Stream, "begin_leaf", "a pass")
     before(Updater, "updated", "an update")
     before(FileWriter, "write_state", "a save")
+    before(FileWriter, "write_sums", "an increment")
+    before(acquire.Rebuilder, "rebuild", "a rebuild")
+    before(acquire, "hand_over", "a hand-over")
+    before(acquire, "take_over", "an inheritance")
+    # These are the leader's.
+    before(FleetMonitor, "__init__", "a takeover")  # Its generation is in the log.
+    before(FleetMonitor, "on_members", "a change's entry")  # which is in the log too
+    before(FleetCommitter, "_on_logged", "a commit")  # The log has the record, but no increment.
+    before(FleetCommitter, "_on_increment", "an apply")  # No owner has heard of the commit.
