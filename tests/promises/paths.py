@@ -3,6 +3,7 @@
 import heapq
 import json
 import random
+import re
 import select
 import socket
 import socketserver
@@ -63,6 +64,7 @@ class BucketPath(socketserver.ThreadingTCPServer):
     def __init__(self, port, stack):
         super().__init__(("127.0.0.1", 0), None)
         self._port, self.how = port, None
+        self.loses_answer_to = lambda request: False
         self.endpoint = f"http://127.0.0.1:{self.server_address[1]}"
         threading.Thread(target=self.serve_forever, daemon=True).start()
         stack.callback(self.server_close)
@@ -72,18 +74,23 @@ class BucketPath(socketserver.ThreadingTCPServer):
         with suppress(OSError), socket.create_connection(("127.0.0.1", self._port)) as minio:
             for each in host, minio:
                 each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            answers = threading.Thread(target=self._carry, args=(minio, host, "deaf"), daemon=True)
-            answers.start()
-            self._carry(host, minio, "silent")
+            requests = []
+            back = minio, host, "deaf", requests
+            (answers := threading.Thread(target=self._carry, args=back, daemon=True)).start()
+            self._carry(host, minio, "silent", requests)
             answers.join(2)  # MinIO gives up a request whose connection ends.
 
-    def _carry(self, source, target, held_when):
+    def _carry(self, source, target, held_when, requests):
         is_answer = held_when == "deaf"
         with suppress(OSError):
             while data := source.recv(1 << 10 if self.how == "trickle" else 1 << 16):
                 while self.how == held_when:
                     time.sleep(0.05)
-                if self.how == "reset" and is_answer:
+                if not is_answer:
+                    requests += re.findall(rb"^[A-Z]+ /\S* HTTP", data)
+                elif self.how == "reset" or (
+                    requests and self.loses_answer_to(requests.pop().decode())
+                ):
                     break
                 time.sleep(0.2 * (self.how == "trickle"))
                 target.sendall(data)

@@ -352,6 +352,8 @@ class Storm(Recorder):
 
     def _open(self):
         if "unhurried" in self.conditions:
+            for _ in range(MACHINES):
+                self._host()
             return self._calm()
         self.note("round", name="refusals")
         self._ended([self._host("misfit", "3 ranks", ranks=3, tp=3) for _ in range(2)])
