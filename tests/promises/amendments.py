@@ -1,6 +1,7 @@
 """The promises of docs/guides/amend.md, as pure tests of a record."""
 
 import tomllib
+from functools import reduce
 
 
 def in_force(history):
@@ -18,7 +19,7 @@ def batch_of(history, step):
 def rightly_refused(call):
     """A live job may pass the step that was asked for while the command starts."""
     late = "--step" in call["words"] and "has committed the steps up to" in call["error"]
-    return call["code"] == 2 and (late or call["name"] == "bad amend")
+    return call["code"] == 2 and (late or call["name"] in ("bad amend", "bad vouch"))
 
 
 def an_amendment_is_written_once_or_not_at_all(history):
@@ -73,7 +74,18 @@ def every_row_is_computed_once(history):
                 yield f"step {record['step']} has the rows {rows}, of a batch of {batch}"
 
 
+def the_config_has_every_amendment_that_has_begun(history):
+    for config in history.of["config"]:
+        for key, value in config["due"].items():
+            if (
+                "checkpoint" not in key
+                and reduce(dict.get, key.split("."), config["shown"]) != value
+            ):
+                yield f"`config` at {config['at']:.1f} s lacks {key} = {value}"
+
+
 PROMISES = [
+    the_config_has_every_amendment_that_has_begun,
     an_amendment_is_written_once_or_not_at_all,
     an_amendment_begins_where_it_should,
     every_row_is_computed_once,

@@ -12,26 +12,27 @@ from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
 from tests.promises import paths
+from tests.promises.bad import environment
 from tests.promises.outliving import Outliving, workers_of
-from tests.promises.steering import Steering, sets
+from tests.promises.steering import Steering
 from tests.promises.storm import MACHINES
 
 AFTER_A_LOSS = ("a rebuild", "a takeover", "a change's entry")
 AFTER_A_NOTICE = ("a hand-over", "an inheritance")
 IN_A_STEP = ("an increment", "a commit", "an apply")
-GOOGLES_NOTICE = 30
+GOOGLES_NOTICE, GUESTS, STEPS_A_GUEST = 30, 10, 150
 
 
 class Hardships(Outliving, Steering):
     rounds = ("strike_twice", "strike_twice", "strike_twice", "lose_all_but_one", "lose_packets")
     rounds += ("cut_paths", "announce", "steer_in_a_change", "restore_live", "wake_the_old_leader")
-    rounds += ("delay_packets", "limit_memory")
+    rounds += ("delay_packets", "limit_memory", "starve_paths")
 
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__(folder, seed, store, timeout, large)
         aims = [*AFTER_A_LOSS, *AFTER_A_NOTICE, *IN_A_STEP]
         self._aims, self._names = self.random.sample(aims, len(aims)), count()
-        self._path_ways = self.random.sample(paths.WAYS, len(paths.WAYS))
+        self._path_ways = self.random.sample(paths.CUTS, len(paths.CUTS))
         self._clouds, self._paths = {}, []
 
     def _build(self, stack):
@@ -143,12 +144,16 @@ class Hardships(Outliving, Steering):
 
         self._spare(strike)
 
-    def _cut_paths(self):
+    def _starve_paths(self):
+        self._cut_paths("trickle")
+
+    def _cut_paths(self, how=None):
         """One host's path to the bucket fails. The others must save new steps before it mends."""
         if self.network:
             return
-        self._path_ways.append(how := self._path_ways.pop(0))
-        for is_leader in self.random.sample([True, False], 2):
+        self._path_ways.append(self._path_ways.pop(0))
+        how = how or self._path_ways[-1]
+        for is_leader in False, True:
 
             def strike(leader, other, *rest, is_leader=is_leader):
                 machine = self._machines[leader if is_leader else other]
@@ -199,11 +204,14 @@ class Hardships(Outliving, Steering):
         """While a host is lost. It must have every change that has begun."""
         begun = [keys for after, keys in self._in_force() if after is not None]
         self._strike(SIGKILL, "")
-        lines = self.call("config", "config", self.url, "--json")
-        self.note("config", shown=lines and json.loads(lines[0]), due=sets([{}, *begun][-1]))
+        if lines := self.call("config", "config", self.url, "--json"):
+            self.note("config", shown=json.loads(lines[0]), due=[{}, *begun][-1])
 
     def _restore_live(self):
-        """`restore` under a training fleet, while a host is lost and another sleeps through it."""
+        """`restore` under a training fleet, while a host is lost and another sleeps through it.
+
+        The first try is killed next to its first entry.
+        """
         backup = self.folder / f"backup-{next(self._names)}"
         self._calm(least=MACHINES)
         self._until(lambda: self.call("backup", "backup", self.url, backup), "a whole backup")
@@ -213,6 +221,9 @@ class Hardships(Outliving, Steering):
         timer = threading.Timer(self.random.uniform(0, 3), self._strike, [SIGKILL, ""])
         timer.start()
         self.note("fault", name="rewind", step=step, how="restore")
+        (file := self.folder / "cut").write_text(self._choice(["before", "after"]))
+        dying = ["env", *environment(file, "die_at_the_entry")]
+        self.call("cut rewind", "restore", backup, self.url, prefix=dying)
         self.call("restore", "restore", backup, self.url)
         timer.join()
 
@@ -220,10 +231,10 @@ class Hardships(Outliving, Steering):
         """No fault but a change of one host now and then. Notes what the others' processes hold."""
         self._calm()
         stayers = self.running("host")
-        for _ in range(int(os.environ.get("PROMISES_TURNS", 6))):
-            guest, due = self._host(), self._status().step + 40
+        for _ in range(GUESTS):
+            guest, due = self._host(), self._status().step + STEPS_A_GUEST
             self._calm()
-            for step in range(due - 30, due + 1, 10):
+            for step in range(due - STEPS_A_GUEST, due + 1, 10):
                 self._until(lambda step=step: self._status().step >= step, "steps", pause=3)
             self._choice([self._kill, self._notify])(guest)
             self._calm()

@@ -4,6 +4,7 @@ import json
 from collections import Counter
 
 OPEN_STEPS = 2
+GROWTH = {"kB": 16 << 10, "threads": 4, "files": 4}
 
 
 def lineups(history):
@@ -104,6 +105,22 @@ def kept_time_is_no_more_than_has_passed(history):
             yield f"`status` at {call['at']:.1f} s has the times {times}"
 
 
+def nobody_vouches_for_a_wrong_machine(history):
+    for call in history.calls("bad vouch"):
+        yield f"`vouch` at {call['at']:.1f} s wasn't refused"
+
+
+def no_process_keeps_growing(history):
+    """Each is compared with the most that it held in the first half of a long run."""
+    looks = history.of["holdings"]
+    early, last = looks[: len(looks) // 2], looks[-1]["processes"] if len(looks) > 1 else []
+    for process in last:
+        before = [x for look in early for x in look["processes"] if x["pid"] == process["pid"]]
+        for what, slack in GROWTH.items():
+            if before and process[what] > (most := max(x[what] for x in before)) + slack:
+                yield f"{process['name']} grew from {most} to {process[what]} {what}"
+
+
 def the_storm_met_a_fleet(history):
     """No promise, but a storm in lockstep would pass all the others."""
     if history.job.get("fleet") and not (steps(history) and history.logged("members")):
@@ -133,5 +150,7 @@ PROMISES = [
     a_fleet_outlives_only_its_leader,
     every_step_is_saved_before_the_next,
     kept_time_is_no_more_than_has_passed,
+    nobody_vouches_for_a_wrong_machine,
+    no_process_keeps_growing,
     the_storm_met_a_fleet,
 ]

@@ -197,6 +197,7 @@ class Miscomputing(Fleet):
         """What a user asks after a wrong result."""
         out = self.folder / f"look-{next(self._names)}"
         self.call("status page", "status", self.url)
+        self.call("bad vouch", "vouch", self.url, "--reason=No earlier release had this run.")
         if self.call("report", "report", self.url, "-o", out.with_suffix(".html")) is not None:
             facts = json.loads(out.with_suffix(".json").read_text())
             self.note("report", head=facts["verification"]["head"], **facts["spot_checks"])

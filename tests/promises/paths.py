@@ -14,7 +14,7 @@ from datetime import UTC, datetime
 from email.utils import format_datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-WAYS = ("silent", "deaf", "reset", "trickle")
+CUTS = ("silent", "deaf", "reset")
 ALL_PROTOCOLS, SOL_PACKET, KEEP_OFFLOADS, IGNORE_OUTGOING = 3, 263, 15, 23
 
 
@@ -57,6 +57,7 @@ class BucketPath(socketserver.ThreadingTCPServer):
 
     "silent" holds requests, and delivers them when it is mended, though their sender may be dead.
     "deaf" delivers them, and holds the answers. "reset" ends each connection at its answer.
+    With "trickle", each connection carries 5 kB a second.
     """
 
     daemon_threads, request_queue_size = True, 128

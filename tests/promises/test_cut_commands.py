@@ -38,7 +38,7 @@ class Place:
         }
 
     def run(self, *words, how=None, aim="PUT|POST|DELETE", number=0):
-        """The fault comes with the answer to that request. Returns the code, or None if none did."""
+        """The fault comes with that request's answer. Returns the code, or None if none came."""
 
         def strike(request):
             if re.match(aim, request) and next(requests) == number and how:
@@ -58,8 +58,7 @@ class Place:
         return process.returncode if struck else None
 
     def makes_at_last(self, words, how, is_whole, marker):
-        """What readers look for is there only with all the rest. Returns each whole output."""
-        outputs = []
+        """What readers look for is there only with all the rest."""
         for number in count():
             line = [str(word).replace("OUT", f"{self.url}/out{number}") for word in words]
             code = self.run(*line, how=how, number=number)
@@ -67,11 +66,10 @@ class Place:
             assert is_whole(files) or (code and marker not in files)
             if code:
                 self.run(*line, "--overwrite")
-            outputs.append(files := self.files(f"out{number}"))
-            assert is_whole(files)
+            assert is_whole(self.files(f"out{number}"))
             if code is None:
                 assert number
-                return outputs
+                break
 
 
 @pytest.fixture
