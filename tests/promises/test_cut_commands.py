@@ -33,9 +33,9 @@ class Place:
         self.store = open_store(self.url)
 
     def files(self, folder):
-        return {
-            name: bytes(self.store.read(f"{folder}/{name}")) for name in self.store.files(folder)
-        }
+        """A kill may leave the empty, hidden object by which a command tries the place out."""
+        found = {x: bytes(self.store.read(f"{folder}/{x}")) for x in self.store.files(folder)}
+        return {name: data for name, data in found.items() if data or not name.startswith(".")}
 
     def run(self, *words, how=None, aim="PUT|POST|DELETE", number=0):
         """The fault comes with that request's answer. Returns the code, or None if none came."""
@@ -65,7 +65,7 @@ class Place:
             files = self.files(f"out{number}")
             assert is_whole(files) or (code and marker not in files)
             if code:
-                self.run(*line, "--overwrite")
+                self.run(*line, *["--overwrite"] * bool(files))
             assert is_whole(self.files(f"out{number}"))
             if code is None:
                 assert number

@@ -1,0 +1,39 @@
+"""An owner's total may be a mapped file, and a disk loses whole sectors, not single bits."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.fleet.conftest import run  # noqa: F401
+from tests.promises.bad import environment
+
+SECTOR = 128  # values
+
+
+def lose_a_sector(file):
+    """Once, a sector of a whole total reads as zeros. Its values added up to zero."""
+    from samebits.fleet.host.totals import Total
+
+    def add(total, *arguments, real=Total.add, **named):
+        real(total, *arguments, **named)
+        if total.is_whole and total.id.step > 4 and not Path(file).exists():
+            values = total.sums.reshape(-1)
+            sectors = values[: values.size // SECTOR * SECTOR].reshape(-1, SECTOR)
+            for lost in np.flatnonzero(sectors.any(1) & (sectors.sum(1) == 0))[:1]:
+                sectors[lost] = 0
+                Path(file).touch()
+
+    Total.add = add
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a plain sum checks a total.")
+def test_a_lost_sector_of_a_total_changes_no_step(run, monkeypatch):  # noqa: F811
+    for each in environment(file := run.trap("sector"), "lose_a_sector", __name__):
+        monkeypatch.setenv(*each.split("=", 1))
+    run.overrides += ("model.dim=64", "model.ffn=128")
+    run.begin(2)
+    run.wait(file.exists, "a lost sector")
+    run.takes_steps(4)
+    run.check()
