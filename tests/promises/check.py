@@ -297,6 +297,9 @@ def resumes_use_the_last_sound_checkpoint(history):
             case "rewound":
                 kept = [checkpoint for checkpoint in kept if checkpoint[1] <= entry["step"]]
                 spares = {checkpoint for checkpoint in spares if checkpoint[1] <= entry["step"]}
+                if entry.get("adopted"):  # `restore` has brought back what the run had retired.
+                    back = {identity(each) for each in entry["adopted"]["checkpoints"]} & spares
+                    kept = sorted({*kept, *back}, key=lambda each: (each[1], not each[2], each[0]))
             case "generation":
                 loaded, began = identity(entry["checkpoint"]), entry["index"]
                 later = kept[kept.index(loaded) + 1 :] if loaded in kept else kept
