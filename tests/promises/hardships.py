@@ -20,20 +20,21 @@ from tests.promises.storm import MACHINES
 AFTER_A_LOSS = ("a rebuild", "a takeover", "a change's entry")
 AFTER_A_NOTICE = ("a hand-over", "an inheritance")
 IN_A_STEP = ("an increment", "a commit", "an apply")
+MANY = 10  # hosts
 GOOGLES_NOTICE, GUESTS, STEPS_A_GUEST = 30, 10, 150
 
 
 class Hardships(Outliving, Steering):
     rounds = ("strike_twice", "strike_twice", "strike_twice", "lose_all_but_one", "lose_packets")
     rounds += ("cut_paths", "announce", "steer_in_a_change", "restore_live", "wake_the_old_leader")
-    rounds += ("delay_packets", "limit_memory", "starve_paths")
+    rounds += ("delay_packets", "limit_memory", "starve_paths", "lose_power")
 
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__(folder, seed, store, timeout, large)
         aims = [*AFTER_A_LOSS, *AFTER_A_NOTICE, *IN_A_STEP]
         self._aims, self._names = self.random.sample(aims, len(aims)), count()
         self._path_ways = self.random.sample(paths.CUTS, len(paths.CUTS))
-        self._clouds, self._paths = {}, []
+        self._clouds, self._paths, self._reading = {}, [], threading.RLock()
 
     def _build(self, stack):
         super()._build(stack)
@@ -92,6 +93,36 @@ class Hardships(Outliving, Steering):
 
     def _lose_all_but_one(self):
         self._spare(lambda *hosts: self._kill(*self.random.sample(hosts, len(hosts) - 1)))
+
+    def _lose_half_of_many(self):
+        """Then the rest lose their leader while they rebuild, and as many hosts join at once."""
+        self._calm(least=MANY)
+        others = [c for c in self.running("host") if self._leader not in c.processes()]
+        file, _ = self._in_trap("a rebuild", lambda: self._kill(*others[: MANY // 2]))
+        self._strike(SIGKILL, "", leader=True)
+        file.unlink()
+        self._calm(least=MANY)
+        self._dismiss(self.running("host")[MACHINES:])
+
+    def _ask(self, name, *more):
+        with self._reading:
+            return super()._ask(name, *more)
+
+    def _follow(self):
+        with self._reading:
+            super()._follow()
+
+    def _lose_power(self):
+        """All hosts and the store's disk go at once, just after a commit or in the midst of one."""
+        if self.store != "ext4":
+            return
+        with self._reading:  # A disk that is being read can't be unmounted.
+            file, _ = self._in_trap(self._choice([*IN_A_STEP, "a save"]), lambda: None)
+            self._kill_everything()
+            file.unlink()
+            self.note("fault", name="power cut")
+            self._server.lose_power()
+        self._ask("verify")
 
     def _wake_the_old_leader(self):
         """It sleeps between a step's record and its increment, until the others are far ahead."""

@@ -5,7 +5,7 @@ import os
 import shutil
 import struct
 import subprocess
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from signal import SIGKILL
 
@@ -48,6 +48,16 @@ class LocalDisk:
     @property
     def files(self):
         return sorted(set(os.listdir(self._root)) - {"lost+found"})
+
+    @contextmanager
+    def hanging(self):
+        """Every write to it waits, and no signal ends that wait."""
+        assert os.stat(self._root).st_dev != os.stat(self._root.parent).st_dev
+        self._run("fsfreeze", "--freeze", self.place)
+        try:
+            yield
+        finally:
+            self._run("fsfreeze", "--unfreeze", self.place)
 
     def fail(self, how):
         if how == "full":
@@ -100,3 +110,13 @@ class Scratch(Storm):
         self._kill_everything()
         for disk in bad:
             disk.replace()
+
+    def _hang_a_disk(self):
+        """For a fleet, which must save new steps while a member's or the leader's disk hangs."""
+        for is_leader in False, True:
+            self._calm(least=MACHINES)
+            hosts = self.running("host")
+            client = next(c for c in hosts if (self._leader in c.processes()) == is_leader)
+            self.note("fault", name="scratch", how="hangs")
+            with self._disks[self._machines[client]].hanging():
+                self._goes_on(f"a hanging disk, {is_leader=}")
