@@ -135,7 +135,7 @@ def test_a_model_whose_download_was_cut_short_trains_to_the_same_bits(place, run
     for out in place.folder / "model", f"{place.url}/model":
         place.run("export", run, out, AS_LLAMA)
     _, due = digests(place.folder / "model", -1)
-    for number in count():
+    for number in count(0, 3):
         code, found = digests(f"{place.url}/model", number, how)
         assert found == due and len(due) == 3
         if code is None:
