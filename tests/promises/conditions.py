@@ -3,6 +3,7 @@
 import errno
 import os
 import random
+import threading
 import time
 from functools import partialmethod
 from pathlib import Path
@@ -14,6 +15,7 @@ from tests.promises.bad import illness
 
 LEAF_SECONDS, FLEET_LEAF_SECONDS = 0.25, 0.03
 SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 7.0
+ALL_UPDATES_SECONDS = 16.0  # of a step, on one host
 TERMS_A_LEAF = 25
 SHARD_SECONDS, BACKUP_SECONDS = 0.2, 1.5
 EVALUATION_SECONDS, UPDATE_SECONDS = 18.0, 1.0
@@ -76,6 +78,19 @@ def unhurried(_):
         begin(*arguments)
 
     Stream.begin_leaf = begin_slowly
+
+
+def dear_updates(_):
+    """A fleet's owner updates one shard at a time, so slowly that a rebuild outlasts a time-out."""
+    from samebits.fleet.host.update import Updater
+
+    def update_slowly(updater, spec, old, *more, real=Updater.updated, **named):
+        values = sum(each.real_size for each in spec.graph.parameters)
+        with core:
+            time.sleep(ALL_UPDATES_SECONDS * old.shard.size / values)
+        return real(updater, spec, old, *more, **named)
+
+    core, Updater.updated = threading.Lock(), update_slowly
 
 
 def lean_shapes(config):
