@@ -80,24 +80,73 @@ INLINE void add_by_mask(Words *x, uint64_t mask, uint32_t amount) {
 }
 
 // So many that the rest of a value is under 2 on average, which bounds a group's size.
-INLINE int low_bits_for(Floats sizes) {
-    float total = 0;
-    UNROLLED(i, LANES) total += sizes[i];
+INLINE int low_bits_for(float total) {
     const uint64_t mean = total * (2.0f / CODED_GROUP);
     return total ? min(63 - __builtin_clzll(mean | 1), 31) : ALL_ZERO;
 }
 
+// Writes the unary part. `over` is a mask of the values in part `i` whose rest is over `level`.
+#define PUT_LEVELS(at, over) ({                                                                    \
+    Writer writer = {at};                                                                          \
+    uint64_t reached[MASKS] = {-1, -1, -1, -1};                                                    \
+    for (int level = 0; reached[0] | reached[1] | reached[2] | reached[3]; level++)                \
+        UNROLLED(i, MASKS) {                                                                       \
+            const uint64_t go_on = over;                                                           \
+            put_bits(&writer, move_bits(go_on, reached[i], 0), __builtin_popcountll(reached[i]));  \
+            reached[i] = go_on;                                                                    \
+        }                                                                                          \
+    put_bits(&writer, 0, 0);                                                                       \
+    writer.at + ceil_div(writer.count, 8);                                                         \
+})
+
+#if defined(AVX512)
+// `encode_group` with a byte for each value, so that one comparison gives a whole mask. Most of a
+// leaf's groups are that small. It returns NULL for the others.
+INLINE char *encode_small_group(char *at, Row values) {
+    const __m512i zero = _mm512_setzero_si512();
+    const __m512i order = (__m512i)(lane_numbers() % 4 * 4 + lane_numbers() / 4);
+    __m512i x[MASKS], sizes = zero, most = zero;
+    UNROLLED(i, MASKS) {
+        __m512i part[4];
+        UNROLLED(j, 4) part[j] = (__m512i)load(values, 64 * i + LANES * j);
+        const __m512i mixed = _mm512_packs_epi16(_mm512_packs_epi32(part[0], part[1]),
+                                                 _mm512_packs_epi32(part[2], part[3]));
+        const __m512i bytes = _mm512_permutexvar_epi32(order, mixed), size = _mm512_abs_epi8(bytes);
+        sizes = _mm512_add_epi64(sizes, _mm512_sad_epu8(size, zero));
+        most = _mm512_max_epu8(most, size);
+        x[i] = _mm512_add_epi8(bytes, bytes) ^ _mm512_movm_epi8(_mm512_movepi8_mask(bytes));
+    }
+    if (_mm512_cmpge_epu8_mask(most, _mm512_set1_epi8(127))) return NULL; // It may be saturated.
+    const int low = low_bits_for(_mm512_reduce_add_epi64(sizes));
+    *at++ = low;
+    if (low == ALL_ZERO) return at;
+    for (int bit = 0; bit < low; bit++, at += PLANE_BYTES)
+        UNROLLED(i, MASKS) {
+            const uint64_t plane = _mm512_test_epi8_mask(x[i], _mm512_set1_epi8(1 << bit));
+            memcpy(at + 8 * i, &plane, 8);
+        }
+    return PUT_LEVELS(
+        at, _mm512_cmpge_epu8_mask(x[i], _mm512_set1_epi8(min((level + 1) << low, 255))));
+}
+#else
+#define encode_small_group(at, values) NULL
+#endif
+
 // Returns the end of what it wrote.
 INLINE char *encode_group(char *at, Row values) {
+    UNROLLED(i, CODED_GROUP / 16) prefetch(values.at + 4096 + 64 * i);
+    char *const end = encode_small_group(at, values);
+    if (end) return end;
     Words x[GROUP_VECTORS];
     Floats sizes[2] = {0};
-    UNROLLED(i, CODED_GROUP / 16) prefetch(values.at + 4096 + 64 * i);
     UNROLLED(i, GROUP_VECTORS) {
         const Mask value = (Mask)load(values, i * LANES);
         sizes[i % 2] += absolute(converted(value, Floats));
         x[i] = (Words)value << 1 ^ (Words)(value >> 31);
     }
-    const int low = low_bits_for(sizes[0] + sizes[1]);
+    float total = 0;
+    UNROLLED(i, LANES) total += (sizes[0] + sizes[1])[i];
+    const int low = low_bits_for(total);
     *at++ = low;
     if (low == ALL_ZERO) return at;
     for (int bit = 0; bit < low; bit++, at += PLANE_BYTES)
@@ -106,16 +155,7 @@ INLINE char *encode_group(char *at, Row values) {
             memcpy(at + 8 * i, &plane, 8);
         }
     UNROLLED(i, GROUP_VECTORS) x[i] >>= low;
-    Writer writer = {at};
-    uint64_t reached[MASKS] = {-1, -1, -1, -1};
-    for (int level = 0; reached[0] | reached[1] | reached[2] | reached[3]; level++)
-        UNROLLED(i, MASKS) {
-            const uint64_t go_on = mask_over(x + i * MASK_VECTORS, -1, level);
-            put_bits(&writer, move_bits(go_on, reached[i], 0), __builtin_popcountll(reached[i]));
-            reached[i] = go_on;
-        }
-    put_bits(&writer, 0, 0);
-    return writer.at + ceil_div(writer.count, 8);
+    return PUT_LEVELS(at, mask_over(x + i * MASK_VECTORS, -1, level));
 }
 
 // Returns the end of what it used, or NULL if that is past `end`. It may read CODE_SLACK further.

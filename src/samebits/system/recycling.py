@@ -40,9 +40,12 @@ def keep(nbytes: int) -> None:
 
 def empty(nbytes: int) -> NDArray[np.uint8]:
     """Its bytes may be anything, and may change until they are written."""
-    if nbytes < LEAST_BYTES:
-        return np.empty(nbytes, np.uint8)
-    if nbytes > _Freed.limit:
+    return np.empty(nbytes, np.uint8) if nbytes < LEAST_BYTES else mapped(nbytes)
+
+
+def mapped(nbytes: int) -> NDArray[np.uint8]:
+    """`empty`, beginning on a page."""
+    if not LEAST_BYTES <= nbytes <= _Freed.limit:
         return pages.zeros(nbytes)
     unit = 1 << nbytes.bit_length() - _SIZE_BITS
     size = nbytes + -nbytes % unit

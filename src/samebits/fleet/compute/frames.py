@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from samebits.arithmetic.floats import Array
 from samebits.errors import Diverged
 from samebits.fleet import coding
 from samebits.fleet.compute.orders import Piece
@@ -9,9 +10,8 @@ from samebits.fleet.messages import TryId
 from samebits.fleet.transfers import Frame, Term
 from samebits.optim import quanta
 from samebits.optim.state_shards import StateShard
+from samebits.system import recycling
 from samebits.system.ring import Ring
-
-_SPARE = 1.25  # times the bytes that a frame's pieces so far suggest
 
 
 class PartialFrame:
@@ -20,7 +20,7 @@ class PartialFrame:
     def __init__(self, shard: StateShard) -> None:
         self._shard, self._rows = shard, 0
         self._pieces: list[Piece] = []
-        self._codes, self._size = np.empty(0, np.uint8), 0
+        self._codes: list[Array] = []
 
     @property
     def is_whole(self) -> bool:
@@ -30,19 +30,14 @@ class PartialFrame:
         """Takes the piece's code from the `ring`."""
         self._pieces.append(piece)
         self._rows += piece.rows
-        if not piece.part:
-            return
-        start, self._size = self._size, self._size + piece.part.size
-        if self._size > len(self._codes):
-            likely = int(_SPARE * self._size * self._shard.shape[0] / self._rows)
-            earlier, self._codes = self._codes[:start], np.empty(likely, np.uint8)
-            self._codes[:start] = earlier
-        ring.read_into(self._codes[start : self._size])
+        if piece.part:
+            self._codes.append(recycling.empty(piece.part.size))
+            ring.read_into(self._codes[-1])
 
     def finish(self, id: TryId, term: Term) -> tuple[Frame, memoryview]:
         """The frame's checksum is taken before its pieces' are checked, so they leave no gap."""
-        self._codes.resize(self._size, refcheck=False)
-        payload = rest = self._codes.data
+        joined = recycling.empty(sum(map(len, self._codes)))
+        payload = rest = np.concatenate([joined[:0], *self._codes], out=joined).data
         checksum, parts = coding.checksum(payload), []
         for piece in self._pieces:
             if piece.part:

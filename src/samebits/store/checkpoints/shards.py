@@ -12,7 +12,7 @@ from samebits.errors import Damaged, Diverged, Unavailable
 from samebits.store.backends.files import Buffer, Store, as_bytes, in_threads, read_twice
 from samebits.store.hashed import CHECKPOINT_FORMAT
 from samebits.store.log.entries import Number, checkpoint_folder
-from samebits.system import pages
+from samebits.system import recycling
 
 SHARD_BYTES = 16 << 20
 FROZEN_FOLDER = "checkpoints/frozen"
@@ -124,7 +124,7 @@ class Draft:
 
     def __init__(self, blocks: Blocks) -> None:
         size = _HEADER.size + sum(size_of(arrays) + _TAG_BYTES for _, arrays in blocks)
-        self.data, self._blocks = pages.zeros(size).data, []
+        self.data, self._blocks = recycling.mapped(size).data, []
         end = _HEADER.size
         for id, arrays in blocks:
             start = end
