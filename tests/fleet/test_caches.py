@@ -11,7 +11,7 @@ pytestmark = pytest.mark.slow
 
 @pytest.mark.parametrize("disk", ["works", "full", "hangs", "wrong"])
 def test_a_spool_with_no_memory_outlasts_an_owners_loss(run, disk):
-    run.shape(spool_bytes=0, copies=2 if disk == "hangs" else 1)
+    run.shape(spool_bytes=0, copies=1)
     run.trap("disk").write_text(disk)
     *survivors, lost = run.begin(3)
     before = processes_of(*survivors)

@@ -21,8 +21,8 @@ def spec():
     return spec_of("target.toml", "model.layers=8", "data.seq=8192", "train.batch=16")
 
 
-def chosen(spec, gib, hosts=16, ranks=8, diskless=False, **wishes):
-    host = HostShape(ranks, ranks, int(gib * GIB), diskless)
+def chosen(spec, gib, hosts=16, ranks=8, diskless=False, disk=10**11, **wishes):
+    host = HostShape(ranks, ranks, int(gib * GIB), diskless, disk=disk)
     shape = choose_shape(spec, host, LayoutWishes(**wishes), hosts)
     assert memory_of(spec, shape, hosts).total <= usable_bytes(host)
     return shape
@@ -46,6 +46,12 @@ def test_a_host_without_a_disk_has_memory_for_the_shards_of_half_the_fleet(spec)
     assert chosen(spec, 11, diskless=True).owner_bytes > 2 * state > chosen(spec, 9).owner_bytes
 
 
+def test_a_shape_takes_20_gb_of_disk_or_what_there_is(spec):
+    ample, small = chosen(spec, 10), chosen(spec, 10, disk=10**8)
+    assert ample.disk_bytes + ample.attention_disk_bytes == 20 * 10**9
+    assert small.disk_bytes + small.attention_disk_bytes == 10**8
+
+
 @pytest.mark.parametrize(
     ("ranks", "hosts", "wishes", "expected"),
     [
@@ -66,3 +72,12 @@ def test_every_core_works_on_as_few_leaves_as_can_be(spec, ranks, hosts, wishes,
 def test_the_9b_model_fits_64_hosts_of_32_gib_without_a_second_forward_pass():
     shape = chosen(spec_of("nine_billion.toml", "data.seq=8192", "train.batch=128"), 30.5, 64)
     assert (shape.tp, shape.copies, shape.recompute) == (8, 1, ALL_BLOCKS)
+    assert shape.attention_disk_bytes > 2 * GIB
+
+
+@pytest.mark.slow
+def test_the_9b_model_is_refused_where_neither_disk_nor_memory_holds_its_states():
+    spec = spec_of("nine_billion.toml", "data.seq=8192", "train.batch=128")
+    with pytest.raises(NoMemory):
+        chosen(spec, 30.5, 64, disk=10**9)
+    assert chosen(spec, 30.5, 256, disk=10**9).attention_disk_bytes < 10**9

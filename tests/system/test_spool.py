@@ -1,10 +1,13 @@
 import errno
 import os
+import threading
+import time
 
 import pytest
 
 from samebits.system import local_disk, spool
 from samebits.system.spool import Lost, Spool
+from tests.processes import wait_for
 
 
 @pytest.fixture(autouse=True)
@@ -25,7 +28,7 @@ def test_room_and_files_go_back_with_the_last_reference():
         kept = [cache.put(bytes(100)) for _ in range(9)]
         assert all(kept)
         kept.clear()
-    assert os.listdir("/proc/self/fd") == before
+    wait_for(lambda: len(os.listdir("/proc/self/fd")) <= len(before), "its files to be closed")
 
 
 def test_a_flip_in_memory_is_found():
@@ -66,3 +69,39 @@ def test_without_a_disk_only_memory_is_used(monkeypatch):
     cache = Spool(5, 1000)
     kept = cache.put(b"frame")
     assert kept and cache.put(b"frame") is None
+
+
+@pytest.mark.parametrize("call", ["pwrite", "preadv"])
+def test_a_disk_that_hangs_is_waited_for_once_and_used_again_when_it_is_back(monkeypatch, call):
+    def hang(*arguments):
+        calls.append(is_back.wait())
+        return real(*arguments)
+
+    cache, is_back, calls = Spool(0, 1000), threading.Event(), []
+    spooled, real = cache.put(b"frame"), getattr(os, call)
+    with monkeypatch.context() as hung:
+        hung.setattr(spool, "PATIENCE", 0.0)
+        hung.setattr(spool, "SLOW_REST_SECONDS", 0.0)
+        hung.setattr(spool, "REST_SECONDS", 0.0)
+        hung.setattr(os, call, hang)
+        assert call == "preadv" or cache.put(b"frame") is None
+        for _ in range(3):
+            with pytest.raises(Lost):
+                spooled.read()
+        assert cache.put(b"frame") is None
+        is_back.set()
+        wait_for(lambda: calls, "the disk")
+    assert wait_for(lambda: cache.put(b"again"), "a write").read() == b"again"
+    assert spooled.read() == b"frame" and len(calls) == 1
+
+
+def test_a_disk_that_crawls_is_given_up_though_no_one_write_is_late(monkeypatch):
+    def crawl(*arguments, real=os.pwrite):
+        time.sleep(0.02)
+        return real(*arguments)
+
+    cache = Spool(0, 1000)
+    monkeypatch.setattr(spool, "PATIENCE", 0.1)
+    monkeypatch.setattr(spool, "LATENCY", 0.0)
+    monkeypatch.setattr(os, "pwrite", crawl)
+    assert [cache.put(b"frame") for _ in range(7)][-1] is None

@@ -12,7 +12,7 @@ from samebits.fleet.compute.memory import RING_BYTES, scratch_values
 from samebits.fleet.compute.replicas import MOST_WAITING_BYTES
 from samebits.fleet.host.fetches import WINDOW_BYTES
 from samebits.fleet.host.memory import CODED_TOTALS, PLAIN_TOTALS
-from samebits.fleet.shape import Shape
+from samebits.fleet.shape import MOST_DISK_BYTES, Shape
 from samebits.layout.layout import HostShape, Layout
 from samebits.optim import matrices, newton_schulz, optimizer
 from samebits.optim.state_shards import shards_of
@@ -66,7 +66,7 @@ def choose_shape(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) 
         for shape in _leaner(ranks, sizes, host, wishes):
             if room(shape) >= 0:
                 shape = shape if wishes.recompute else _recomputing_less(shape, room)
-                return _with_spare(shape, sizes, room(shape))
+                return _with_disk(_with_spare(shape, sizes, room(shape)), sizes, host)
     raise NoMemory(
         f"The job doesn't fit in memory without stages. Each of {hosts} hosts needs "
         f"{(usable - room(shape)) / 2**30:.2f} GiB, and this one can use {usable / 2**30:.2f} GiB."
@@ -110,7 +110,8 @@ def _leaner(
     yield (shape := replace(shape, recompute=float(bool(wishes.recompute))))
     yield (shape := replace(shape, copies=1))
     if not host.diskless:
-        yield (shape := replace(shape, owner_bytes=sizes.coded_totals))
+        owner_bytes = max(sizes.coded_totals, sizes.owner - host.disk)
+        yield (shape := replace(shape, owner_bytes=owner_bytes))
     passing = LEAST_RESULTS * max(sizes.attention, default=0) * shape.replicas
     yield (shape := replace(shape, recompute=ALL_BLOCKS, attention_bytes=passing))
     yield (shape := replace(shape, shortened=FEWEST_SHORTENED))
@@ -149,6 +150,15 @@ def _with_spare(shape: Shape, sizes: "_Sizes", room: int) -> Shape:
         more = max(0, min(wanted - has, int(share * spare)))
         shape, spare = replace(shape, **{field: has + more}), spare - more
     return shape
+
+
+def _with_disk(shape: Shape, sizes: "_Sizes", host: HostShape) -> Shape:
+    """Attention's results get what states leave. The host process divides the rest."""
+    disk = 0 if host.diskless else min(host.disk, MOST_DISK_BYTES)
+    left = max(disk - max(sizes.owner - shape.owner_bytes, 0), 0)
+    results = sum(sizes.attention) * shape.replicas
+    attention = min(results, left) if 0 < shape.attention_bytes < results else 0
+    return replace(shape, disk_bytes=disk - attention, attention_disk_bytes=attention)
 
 
 class _Sizes:

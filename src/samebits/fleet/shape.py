@@ -4,6 +4,8 @@ from msgspec import Struct
 
 from samebits.runtime.padding import MOST_SHORTENED
 
+MOST_DISK_BYTES = 20 * 10**9
+
 
 class Shape(Struct, frozen=True, omit_defaults=True):
     """A host has so many `replicas`, each of `tp` compute ranks with so many `threads`.
@@ -13,6 +15,7 @@ class Shape(Struct, frozen=True, omit_defaults=True):
 
     Three things have so many bytes of memory, and beyond that use the disk: frames that wait in
     the spool, an owner's states and totals, and the results of attention that would be recomputed.
+    The first two share `disk_bytes` with the weights' differences.
     """
 
     tp: int = 1
@@ -23,6 +26,8 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     spool_bytes: int = 1 << 30
     owner_bytes: int = 1 << 40
     attention_bytes: int = 0
+    disk_bytes: int = MOST_DISK_BYTES
+    attention_disk_bytes: int = 0
     shortened: int = MOST_SHORTENED
     isa: str | None = None
 

@@ -47,10 +47,14 @@ class Frame(Struct, frozen=True, tag=True):
 
 
 class Deliver(Struct, frozen=True, tag=True):
-    """`Done` means that the owner of that tenure will never need this frame again."""
+    """`Done` means that the owner of that tenure will never need this frame again.
+
+    It `is_at_risk` if its sender lacks the room to keep its frames until their commit.
+    """
 
     tenure: Serial
     frame: Frame
+    is_at_risk: bool = False
 
 
 class Offer(Struct, frozen=True, tag=True):

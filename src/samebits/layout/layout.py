@@ -9,11 +9,14 @@ import msgspec
 
 from samebits.text import count
 
+AMPLE_DISK = 64 * 10**9  # More changes no plan.
+
 
 class HostShape(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a host offers: ranks, and the cores and bytes of memory that they share.
 
-    A `diskless` one holds its shards for a recovery in that memory too.
+    A `diskless` one holds its shards for a recovery in that memory too. Any other can fill so
+    many bytes of `disk`.
     """
 
     ranks: int
@@ -21,6 +24,7 @@ class HostShape(msgspec.Struct, frozen=True, omit_defaults=True):
     memory: int
     diskless: bool = False
     zone: str = ""
+    disk: int = AMPLE_DISK
 
 
 class StageLayout(msgspec.Struct, frozen=True):

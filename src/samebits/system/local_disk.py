@@ -17,6 +17,7 @@ from samebits.system import pages
 # Not tmpfs, whose pages can't be dropped, and nothing that crosses a network.
 LOCAL_KINDS = frozenset({"ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "overlay"})
 FOLDERS = ("/tmp", "/var/tmp")  # unless TMPDIR names one
+LEFT_FREE = 2 << 30  # of the disk, by caches
 _MARK = ".delete-if-unlocked"
 
 
@@ -101,6 +102,12 @@ def temporary_folder() -> Iterator[str]:
 
 def exists() -> bool:
     return folder() is not None
+
+
+def room() -> int:
+    """The bytes that caches may take now."""
+    name = folder()
+    return max(shutil.disk_usage(name).free - LEFT_FREE, 0) if name else 0
 
 
 def free_bytes(fd: int) -> int:

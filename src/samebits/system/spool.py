@@ -1,21 +1,30 @@
-"""Bytes that wait in memory or on this host's disk. Any may be refused or lost."""
+"""Bytes that wait in memory or on this host's disk. Any may be refused or lost.
 
+No caller waits long for a disk that hangs or crawls. See journal/fleet-disk.md.
+"""
+
+import _thread
 import math
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from functools import partial
+from typing import TypeVar
 
 from xxhash import xxh3_128_digest
 
 from samebits.errors import Unavailable
-from samebits.system.local_disk import SpillFile
+from samebits.system.local_disk import LEFT_FREE, SpillFile
 
 Bytes = bytes | bytearray | memoryview
+Result = TypeVar("Result")
 
 SEGMENT_BYTES = 256 << 20  # A file goes with the last thing in it.
-LEFT_FREE = 2 << 30  # of the disk
 REST_SECONDS = 10.0  # for a disk that is full. One that has lost something is used no more.
+# A disk is too slow once it is so many seconds behind one with this rate and latency.
+PATIENCE, LEAST_RATE, LATENCY = 5.0, 10e6, 0.05
+SLOW_REST_SECONDS = 120.0
 
 
 class Lost(Exception):
@@ -34,8 +43,9 @@ class Spooled:
 
 
 class _Budget:
-    def __init__(self, nbytes: int) -> None:
-        self.left, self.lock = nbytes, threading.RLock()  # The collector may run inside it.
+    def __init__(self, limit: int) -> None:
+        self.limit, self.used = limit, 0
+        self.lock = threading.RLock()  # The collector may run inside it.
 
 
 class _Room:
@@ -46,26 +56,48 @@ class _Room:
 
     def grow(self, nbytes: int) -> bool:
         with self._budget.lock:
-            if nbytes > self._budget.left:
+            if self._budget.used + nbytes > self._budget.limit:
                 return False
-            self._budget.left -= nbytes
+            self._budget.used += nbytes
             self.nbytes += nbytes
             return True
 
     def __del__(self) -> None:
         with self._budget.lock:
-            self._budget.left += self.nbytes
+            self._budget.used -= self.nbytes
+
+
+class _Segment(_Room):
+    def __init__(self, budget: _Budget) -> None:
+        super().__init__(budget)
+        self.file = SpillFile()
+
+    def __del__(self) -> None:
+        """Even to close a file can wait for the disk. `threading` has locks that may be held."""
+        super().__del__()
+        _thread.start_new_thread(list.clear, ([vars(self).pop("file")],))
 
 
 class Spool:
-    """For any thread that may wait for the disk."""
+    """For any thread that may wait for some seconds."""
 
     def __init__(self, memory_bytes: int, disk_bytes: int) -> None:
         self._memory, self._disk = _Budget(memory_bytes), _Budget(disk_bytes)
-        self._segment_bytes = min(SEGMENT_BYTES, disk_bytes // 8)
-        self._segment: tuple[SpillFile, _Room] | None = None
+        self._segment: _Segment | None = None
         self._writing = threading.Lock()
-        self._rests_until = 0.0
+        self._rests_until = self._behind = 0.0
+        self._overdue: threading.Thread | None = None
+
+    @property
+    def room_on_disk(self) -> int:
+        """Under its limit. It is negative if that was lowered too far."""
+        return self._disk.limit - self._disk.used
+
+    def limit_disk(self, nbytes: int) -> None:
+        """What is on the disk stays until its keepers let go of it."""
+        self._disk.limit = nbytes
+        if self.room_on_disk < 0:
+            self._segment = None
 
     def put(self, data: Bytes) -> Spooled | None:
         """None if there is no room. Memory keeps `data` itself, so nothing may change it."""
@@ -81,27 +113,55 @@ class Spool:
                 return None
 
     def _write(self, data: Bytes) -> Spooled | None:
-        file, room = self._segment = self._segment or (SpillFile(), _Room(self._disk))
-        if not file.has_room(len(data) + LEFT_FREE // 2):
+        segment, self._segment = self._segment or _Segment(self._disk), None
+        if not segment.grow(len(data)):
+            return None
+        place = self._in_time(partial(_append, segment.file, data), len(data))
+        if place is None:
             self._rest(REST_SECONDS)
             return None
-        if not room.grow(len(data)):
-            self._segment = None
-            return None
-        if room.nbytes >= self._segment_bytes:
-            self._segment = None
-        return Spooled(partial(self._read, file, file.append(memoryview(data))), data, room)
+        if segment.nbytes < min(SEGMENT_BYTES, self._disk.limit // 8):
+            self._segment = segment
+        return Spooled(partial(self._read, segment, place), data, segment)
 
-    def _read(self, file: SpillFile, place: range, hash: bytes) -> Bytes:
+    def _read(self, segment: _Segment, place: range, hash: bytes) -> Bytes:
         try:
-            return _checked(file.read(place), hash)
+            return _checked(self._in_time(partial(segment.file.read, place), len(place)), hash)
+        except TimeoutError:
+            raise Lost("the disk is too slow") from None
         except (Lost, Unavailable) as error:
             self._rest(math.inf)
             raise Lost(str(error)) from None
 
+    def _in_time(self, work: Callable[[], Result], nbytes: int) -> Result:
+        """Raises `TimeoutError` if it takes too long, and until work that did has ended."""
+        if self._overdue and self._overdue.is_alive():
+            raise TimeoutError
+        future, due = Future[Result](), time.monotonic() + LATENCY + nbytes / LEAST_RATE
+        thread = threading.Thread(target=_settle, args=(future, work), name="disk", daemon=True)
+        thread.start()
+        thread.join(due + PATIENCE - self._behind - time.monotonic())
+        if not future.done():
+            self._overdue, self._behind = thread, 0.0
+            self._rest(SLOW_REST_SECONDS)
+            raise TimeoutError
+        self._behind = min(max(self._behind + time.monotonic() - due, 0.0), PATIENCE)
+        return future.result()
+
     def _rest(self, seconds: float) -> None:
         self._segment = None
         self._rests_until = max(self._rests_until, time.monotonic() + seconds)
+
+
+def _settle(future: Future[Result], work: Callable[[], Result]) -> None:
+    try:
+        future.set_result(work())
+    except Exception as error:
+        future.set_exception(error)
+
+
+def _append(file: SpillFile, data: Bytes) -> range | None:
+    return file.append(memoryview(data)) if file.has_room(len(data) + LEFT_FREE // 2) else None
 
 
 def _checked(data: Bytes, hash: bytes) -> Bytes:

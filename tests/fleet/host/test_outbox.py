@@ -5,7 +5,8 @@ import math
 import pytest
 
 from samebits.fleet import coding
-from samebits.fleet.host.outbox import RETRY_SECONDS, Outbox, Parcel
+from samebits.fleet.host.outbox import Outbox, Parcel
+from samebits.fleet.host.requests import RETRY_SECONDS, retry_seconds
 from samebits.fleet.messages import Ownership, Serial, TryId
 from samebits.fleet.transfers import Deliver, Done, Frame, Lacking, Later, Offer, Part, Term
 from samebits.system.spool import Spool
@@ -55,7 +56,7 @@ class Scene:
                     then(Done(), b"")
                 else:
                     then(None, b"")
-            self.loop.run(RETRY_SECONDS)
+            self.loop.run(2 * RETRY_SECONDS)
         return delivered
 
 
@@ -154,3 +155,39 @@ def test_frames_that_no_owner_has_are_never_given_up():
     assert scene.outbox.is_full
     assert len(scene.answer()) == 5
     assert not scene.outbox.is_full and not any(parcel.is_lost for parcel in parcels)
+
+
+def test_the_oldest_frames_leave_a_full_disk_and_owners_hear_of_the_risk():
+    scene, risks = Scene(frames_in_memory=2, disk_bytes=8 * SIZE), []
+    for leaf in range(20):
+        scene.leaf(leaf)
+        (sent,) = scene.requests.take()
+        risks.append(sent.request.is_at_risk)
+        sent.then(Done(), b"")
+        scene.loop.run()
+    assert risks == [False] * 8 + [True] * 12
+    scene.move(0, "c")
+    assert sorted(scene.answer()) == [("c", leaf) for leaf in range(12, 20)]
+
+
+def test_frames_that_an_owner_has_make_way_on_the_disk_for_new_shards():
+    scene = Scene(frames_in_memory=0, disk_bytes=8 * SIZE)
+    waiting = scene.leaf(0, is_checked=False)
+    for leaf in range(1, 8):
+        scene.leaf(leaf)
+    scene.answer()
+    scene.outbox.limit_disk(3 * SIZE)
+    scene.move(0, "c")
+    scene.outbox.release(waiting, 1)
+    assert sorted(scene.answer()) == [("c", 0), ("c", 6), ("c", 7)]
+
+
+def test_an_heir_that_is_not_ready_is_asked_ever_less_often():
+    scene, asked = Scene(), 0
+    scene.leaf(1)
+    for _ in range(1000):
+        for sent in scene.requests.take():
+            sent.then(Later(), b"")
+            asked += 1
+        scene.loop.run(0.01)
+    assert 30 < asked < 45 and 256 / retry_seconds(asked, hosts=256) <= 125

@@ -214,6 +214,7 @@ class Host:
             key=self._pair.public,
             zone=machine.zone(),
             has_feed=job.feeder is not None,
+            disk=local_disk.room(),
         )
         setup = Setup(
             me=me,

@@ -1,10 +1,10 @@
-"""How hosts that run on one computer share its cores and memory."""
+"""How hosts that run on one computer share its cores, memory and disk."""
 
 from collections import Counter
 from collections.abc import Sequence
 
 from samebits.cluster.protocol.plans import Peer
-from samebits.layout.layout import HostShape, Layout
+from samebits.layout.layout import AMPLE_DISK, HostShape, Layout
 from samebits.trust.faults import machine_of
 
 
@@ -17,7 +17,9 @@ def host_shapes(hosts: Sequence[Peer]) -> list[HostShape]:
     def shape(peer: Peer) -> HostShape:
         ranks, total = len(peer.ports), offered[peer.computer]
         cores = max(peer.cores * ranks // total, 1)
-        return HostShape(ranks, cores, peer.memory * ranks // total, peer.diskless, peer.zone)
+        disk = min(peer.disk * ranks // total, AMPLE_DISK)
+        disk -= disk % 10**9  # so that hosts of one kind get one shape
+        return HostShape(ranks, cores, peer.memory * ranks // total, peer.diskless, peer.zone, disk)
 
     return [shape(peer) for peer in hosts]
 

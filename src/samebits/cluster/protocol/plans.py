@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from samebits.config import Checkpoints, Evaluation, Trace
 from samebits.fleet.shape import Shape
+from samebits.layout.layout import AMPLE_DISK
 from samebits.results.spot_checks import Turns
 from samebits.store.checkpoints.retention import save_due
 from samebits.store.log.entries import Amended, Checkpoint
@@ -32,6 +33,7 @@ class Peer(Struct, frozen=True):
     key: bytes = b""
     zone: str = ""
     has_feed: bool = False  # the function that makes a fed run's rows
+    disk: int = AMPLE_DISK  # that it could fill at its start
 
 
 class LeafPermit(Struct, frozen=True):

@@ -12,8 +12,6 @@ from xxhash import xxh3_128_digest
 from samebits.arithmetic.floats import Array
 from samebits.system.spool import Bytes, Lost, Spool, Spooled
 
-MOST_ON_DISK = 4 << 30  # for all of a host's ranks
-
 
 class _Kept:
     def __init__(self, result: Array) -> None:

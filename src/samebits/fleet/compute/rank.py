@@ -8,7 +8,7 @@ from functools import partial
 from samebits.arithmetic import float_mode, kernels, selftest
 from samebits.arithmetic.tree import Span
 from samebits.calls.group import Alone
-from samebits.fleet.compute.attention import MOST_ON_DISK, AttentionSpool
+from samebits.fleet.compute.attention import AttentionSpool
 from samebits.fleet.compute.memory import ABANDONED, NEWS, ComputeMemory
 from samebits.fleet.compute.orders import Ended, Observer, Order, Piece, Unobserved
 from samebits.fleet.compute.stream import Stream
@@ -79,7 +79,7 @@ class ComputeRank:
         self._clock, steals = Stopwatch(), should_steal(shape.ranks, load)
         weights = [copy.weights for copy in memory.copies]
         self._spool = AttentionSpool(
-            shape.attention_bytes // shape.ranks, MOST_ON_DISK // shape.ranks
+            shape.attention_bytes // shape.ranks, shape.attention_disk_bytes // shape.ranks
         )
         self._programs = Programs(
             spec,

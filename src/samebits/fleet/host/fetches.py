@@ -5,7 +5,7 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import NamedTuple
 
-from samebits.fleet.host.requests import Requests
+from samebits.fleet.host.requests import Requests, retry_seconds
 from samebits.fleet.messages import Roster
 from samebits.fleet.transfers import Answer, FetchWeights, Weights
 from samebits.system.loop import Callback, Loop
@@ -13,7 +13,6 @@ from samebits.system.spool import Bytes
 
 WINDOW_BYTES = 256 << 20  # that are on their way, or wait for a thread
 REFUND_SECONDS = 3.0  # after which a fetch without an answer holds up no other
-RETRY_SECONDS = 0.05
 DIFFERENCE = 0.25  # of the whole rows' bytes, about
 
 # The host, its answer and the payload, or None. Call the second once the payload has been used.
@@ -75,7 +74,8 @@ class Fetches:
                 fetch.then((host, answer, payload), refund)
             else:
                 self._refusals[shard] += 1
-                self._loop.later(RETRY_SECONDS, lambda: fetch.then(None, refund))
+                wait = retry_seconds(self._refusals[shard], len(self._roster.members))
+                self._loop.later(wait, lambda: fetch.then(None, refund))
 
         self._loop.later(REFUND_SECONDS, lambda: None if is_answered else refund())
         self._requests.ask(host, fetch.request, on_answer, urgent=fetch.request.since is not None)

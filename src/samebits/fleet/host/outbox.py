@@ -2,24 +2,27 @@
 
 What memory has no room for goes to the disk. A frame that is delivered is only kept in case its
 owner is lost, so it is given up if the disk is slow or full. Passes wait only for the others.
+Owners then save their totals, so the oldest frames on the disk are needed least.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
 from samebits.fleet import coding
-from samebits.fleet.host.requests import Requests
+from samebits.fleet.host.requests import Requests, retry_seconds
 from samebits.fleet.host.threads import Threads
 from samebits.fleet.messages import Ownership, Serial, TryId
 from samebits.fleet.transfers import Answer, Deliver, Done, Frame, Lacking, Offer
 from samebits.system.loop import Callback, Loop
 from samebits.system.spool import Bytes, Lost, Spool, Spooled
 
-RETRY_SECONDS = 0.1
+WRITE_AGAIN_SECONDS = 0.1  # after the disk has refused
+RISKY_STEPS = 2  # after the last of which a frame was given up
 # With so much of its memory left, frames go to the disk. With half as much, delivered ones go.
 HEADROOM, MOST_HEADROOM = 0.5, 1 << 30
+BURST = 4  # of the largest frames, for which the disk keeps room in a small memory
 _WRITE_BYTES = 16 << 20  # at a time
 
 
@@ -60,11 +63,16 @@ class Outbox:
         self._loop, self._requests, self._changed = loop, requests, changed
         self._memory_bytes, self._spool, self._disk = memory_bytes, spool, disk
         self._headroom = min(HEADROOM * memory_bytes, MOST_HEADROOM)
+        self._writes_above = memory_bytes - self._headroom
         self._owners: Sequence[Ownership] = ()
         self._by_shard: dict[int, dict[Kept, None]] = defaultdict(dict)  # released, in order
+        self._hosts = 0  # that own shards
         self._retries: set[int] = set()
+        self._refusals = Counter[int]()  # for each shard, in a row
         # Those in memory, by whether they are delivered and then by step, the oldest first.
         self._in_memory: dict[tuple[bool, int], dict[Kept, None]] = defaultdict(dict)
+        self._delivered_on_disk: dict[Kept, None] = {}  # the oldest first
+        self._at_risk_through = 0  # this step
         self._bytes = 0
         self._is_writing = False
 
@@ -79,15 +87,22 @@ class Outbox:
 
     def follow(self, owners: Sequence[Ownership]) -> None:
         before, self._owners = self._owners, owners
+        self._hosts = len({owner.host for owner in owners})
         for shard in self._by_shard if owners != before else ():
             if not before or owners[shard] != before[shard]:
+                del self._refusals[shard]
                 self._serve(shard, self._by_shard[shard])
+
+    def limit_disk(self, nbytes: int) -> None:
+        self._spool.limit_disk(nbytes)
+        self._make_room()
 
     def add(self, parcel: Parcel, frame: Frame, payload: Bytes) -> None:
         kept = Kept(parcel, frame, payload)
         parcel.frames.append(kept)
         self._in_memory[False, frame.id.step][kept] = None
         self._bytes += len(payload)
+        self._writes_above = min(self._writes_above, self._memory_bytes - BURST * len(payload))
         self._make_room()
 
     def release(self, parcel: Parcel, count: int) -> None:
@@ -99,14 +114,10 @@ class Outbox:
 
     def discard(self, parcel: Parcel) -> None:
         parcel.is_discarded = True
-        files = [kept.spooled for kept in parcel.frames]
         for kept in parcel.frames:
             self._by_shard[kept.frame.shard].pop(kept, None)
-            self._free(kept)
-            kept.spooled = None
+            self._forget(kept)
         parcel.frames = []
-        if any(files):
-            self._disk.run(files.clear)  # Closing one may wait for the disk.
 
     def _serve(self, shard: int, frames: Iterable[Kept]) -> None:
         """Only a frame that no total can have yet is sent without asking first."""
@@ -130,9 +141,11 @@ class Outbox:
             return
         read = partial(self._read, kept, not kept.is_new)
         kept.is_new = False
+        self._delivered_on_disk.pop(kept, None)  # An heir needs it.
         nbytes = sum(part.size for part in kept.frame.parts)
         then = partial(self._on_answer, owner, [kept])
-        self._requests.send(owner.host, Deliver(owner.tenure, kept.frame), read, nbytes, then)
+        request = Deliver(owner.tenure, kept.frame, kept.frame.id.step <= self._at_risk_through)
+        self._requests.send(owner.host, request, read, nbytes, then)
 
     def _read(self, kept: Kept, is_suspect: bool) -> list[Bytes] | None:
         """On any thread. An owner checks each frame, and may have refused this one for a flip."""
@@ -168,7 +181,10 @@ class Outbox:
         if kept.payload is not None and not kept.delivered:
             del self._in_memory[False, kept.frame.id.step][kept]
             self._in_memory[True, kept.frame.id.step][kept] = None
+        if kept.spooled:
+            self._delivered_on_disk[kept] = None
         kept.delivered = tenure
+        del self._refusals[kept.frame.shard]
 
     def _retry(self, shard: int) -> None:
         def again() -> None:
@@ -177,7 +193,8 @@ class Outbox:
 
         if shard not in self._retries:
             self._retries.add(shard)
-            self._loop.later(RETRY_SECONDS, again)
+            self._refusals[shard] += 1
+            self._loop.later(retry_seconds(self._refusals[shard], self._hosts), again)
 
     def _lose(self, kept: Kept) -> None:
         """It stays `asking`, so only a later tenure hears of it again."""
@@ -186,7 +203,17 @@ class Outbox:
 
     def _forget(self, kept: Kept) -> None:
         self._free(kept)
+        self._delivered_on_disk.pop(kept, None)
         kept.spooled = None
+
+    def _give_up(self, frames: dict[Kept, None]) -> None:
+        kept = next(iter(frames))
+        self._at_risk_through = max(self._at_risk_through, kept.frame.id.step + RISKY_STEPS)
+        self._forget(kept)
+
+    def _clear_the_disk(self, nbytes: int) -> None:
+        while self._delivered_on_disk and self._spool.room_on_disk < nbytes:
+            self._give_up(self._delivered_on_disk)
 
     def _free(self, kept: Kept) -> None:
         if kept.payload is not None:
@@ -200,8 +227,9 @@ class Outbox:
     def _make_room(self) -> None:
         """The later step's frames go first, since the older step holds up everything."""
         while self.is_short and (spare := self._next_to_leave(delivered=True)):
-            self._free(next(iter(spare)))
-        if self._is_writing or self._bytes <= self._memory_bytes - self._headroom:
+            self._give_up(spare)
+        self._clear_the_disk(0)
+        if self._is_writing or self._bytes <= self._writes_above:
             return
         frames = self._next_to_leave(delivered=True) or self._next_to_leave(delivered=False)
         batch, nbytes = [], 0
@@ -210,6 +238,7 @@ class Outbox:
             if (nbytes := nbytes + len(kept.payload or b"")) > _WRITE_BYTES:
                 break
         if batch:
+            self._clear_the_disk(nbytes)
             self._is_writing = True
             self._disk.run(partial(self._write, batch), partial(self._on_written, batch))
 
@@ -233,7 +262,9 @@ class Outbox:
             if spooled and not kept.parcel.is_discarded:
                 kept.spooled = spooled
                 self._free(kept)
-        self._loop.later(0 if all(written) else RETRY_SECONDS, self._write_on)
+                if kept.delivered:
+                    self._delivered_on_disk[kept] = None
+        self._loop.later(0 if all(written) else WRITE_AGAIN_SECONDS, self._write_on)
 
     def _write_on(self) -> None:
         self._is_writing = False

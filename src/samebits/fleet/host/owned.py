@@ -3,6 +3,7 @@
 `advance` starts whatever the table and the shard's state allow, so it may be called at any time.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -19,6 +20,7 @@ from samebits.fleet import transfers as t
 from samebits.fleet.host import acquire
 from samebits.fleet.host.files import Files, FileWriter
 from samebits.fleet.host.memory import Memory
+from samebits.fleet.host.saved_totals import LEAVES_A_HOST, SavedTotals
 from samebits.fleet.host.serving import Reply, WeightServer
 from samebits.fleet.host.state import State
 from samebits.fleet.host.totals import ChangedFrame, Total
@@ -34,7 +36,7 @@ Result = TypeVar("Result")
 
 @dataclass
 class Shared:
-    """What all of a host's shards have in common. The last five follow the leader's table."""
+    """What all of a host's shards have in common. The last six follow the leader's table."""
 
     spec: Spec
     evaluation: Evaluation
@@ -43,6 +45,7 @@ class Shared:
     updater: Updater
     rebuilder: acquire.Rebuilder
     writer: FileWriter
+    saved_totals: SavedTotals
     changed: Callable[[], None]
     fail: Callable[[BaseException], None]
     chain: acquire.Chain
@@ -50,6 +53,7 @@ class Shared:
     decided: m.Decided | None
     unsaved: dict[int, frozenset[int]]  # the missing shards of each full save
     generation: int
+    hosts: int
 
 
 class _Stored(NamedTuple):
@@ -60,9 +64,7 @@ class _Stored(NamedTuple):
 
 
 class OwnedShard:
-    """Without a `tenure`, the host only keeps it for an heir. While it `awaits` a donor's totals,
-    it takes no frame, since a total that overlapped its own would be lost.
-    """
+    """Without a `tenure`, the host only keeps it for an heir. It `awaits` any donor first."""
 
     def __init__(self, shard: StateShard, shared: Shared) -> None:
         self.shard, self._shared, self._workers = shard, shared, shared.workers
@@ -72,6 +74,8 @@ class OwnedShard:
         self.handed: dict[int, State] = {}  # which an heir may be fetching, by their steps
         self._state: State | None = None
         self._totals: dict[m.TryId, Total] = {}
+        self._at_risk = Counter[int]()  # by step: the frames since its total was last saved
+        self._looked_in_store: m.Serial | None = None  # in this tenure, for saved totals
         self._summed: m.Summed | None = None
         self._stored: _Stored | None = None
         self._prepared: tuple[m.Decided, State] | None = None
@@ -80,6 +84,10 @@ class OwnedShard:
         self._busy: set[str] = set()
         self._server = WeightServer(shared.workers)
 
+    def takes_frames(self, tenure: m.Serial) -> bool:
+        """Not before any earlier owner's totals, which would be lost if they overlapped its own."""
+        return self.tenure == tenure and not self.awaits and "saved totals" not in self._busy
+
     def advance(self) -> None:
         try:
             self._apply()
@@ -87,6 +95,8 @@ class OwnedShard:
             self.tenure = self._state = None
             self._shared.fail(error)
         if self.tenure:
+            self._take_saved_totals()
+            self._save_a_total()
             self._rebuild()
             self._sum()
             self._store()
@@ -94,7 +104,9 @@ class OwnedShard:
             self._save()
         self._note_facts()
 
-    def deliver(self, sender: str, frame: t.Frame, payload: memoryview, reply: Reply) -> None:
+    def deliver(self, sender: str, request: t.Deliver, payload: memoryview, reply: Reply) -> None:
+        frame = request.frame
+
         def add(total: Total) -> t.Answer:
             try:
                 total.add(frame, payload, sender)
@@ -104,6 +116,7 @@ class OwnedShard:
 
         def added(answer: t.Answer) -> None:
             reply(answer, ())
+            self._at_risk[frame.id.step] += request.is_at_risk
             self.advance()
 
         if not (total := self._total(frame.id)):
@@ -194,9 +207,35 @@ class OwnedShard:
             for id, total in self._totals.items()
             if id.step > commit.step and tries.get(id.step, id) == id
         }
+        self._at_risk.pop(commit.step, None)
         self._unsaved = {at: x for at, x in self._unsaved.items() if self._needs_saving(at)}
         self._written = {key: x for key, x in self._written.items() if self._needs_saving(key[0])}
         self._server.forget_through(commit.step)
+
+    def _take_saved_totals(self) -> None:
+        if self.awaits or self._looked_in_store == self.tenure:
+            return
+        self._looked_in_store, shared = self.tenure, self._shared
+        new = (self._total(x.id) for x in shared.commit.open if x.id not in self._totals)
+        if self.shard.uses and (totals := [each for each in new if each]):
+            add = partial(shared.saved_totals.add_to, totals)
+            self._run("saved totals", self._workers.reads.submit(add), lambda _: None)
+
+    def _save_a_total(self) -> None:
+        """It waits while the host has an increment to upload."""
+        shared = self._shared
+        enough = max(LEAVES_A_HOST * shared.hosts, 1) * len(self.shard.uses)
+        due = next((id for id in self._totals if self._at_risk[id.step] >= enough), None)
+        if not due or "save a total" in self._busy:
+            return
+
+        def save() -> None:
+            self._workers.increments.wait_until_idle()
+            if self.tenure and (total := self._totals.get(due)):
+                shared.saved_totals.write(total)
+
+        del self._at_risk[due.step]
+        self._run("save a total", self._workers.totals.submit(save), lambda _: None)
 
     def _rebuild(self) -> None:
         shared, state = self._shared, self._state

@@ -14,6 +14,7 @@ from samebits.fleet.host.files import FileWriter
 from samebits.fleet.host.memory import CODED_TOTALS, Memory
 from samebits.fleet.host.owned import OwnedShard, Shared
 from samebits.fleet.host.requests import Requests
+from samebits.fleet.host.saved_totals import SavedTotals
 from samebits.fleet.host.serving import Reply
 from samebits.fleet.host.update import Updater, lanes_for
 from samebits.fleet.host.workers import Workers
@@ -65,6 +66,7 @@ class Owner:
             updater,
             Rebuilder(job, store, workers, updater, memory),
             FileWriter(job, store, workers),
+            SavedTotals(store),
             changed,
             fail,
             self._new_chain(()),
@@ -72,6 +74,7 @@ class Owner:
             decided=None,
             unsaved={},
             generation=0,
+            hosts=0,
         )
         self._held: dict[int, OwnedShard] = {}
         self._owners: Sequence[m.Ownership] = ()
@@ -93,7 +96,7 @@ class Owner:
             shared.chain = self._new_chain(commit.chain)
         shared.commit, shared.decided = commit, table.decided
         shared.unsaved = {save.step: frozenset(save.missing) for save in table.saves or ()}
-        shared.generation = table.serial.generation
+        shared.generation, shared.hosts = table.serial.generation, len(roster.members)
         uploads = shards_at_once(max(len(roster.members), 1) * FEWER_BESIDE_COMMITS)
         self._workers.saves.limit = min(uploads, self._threads)
         ours = (x for x in self._shards if roster.owners[x.number].host == self._me)
@@ -108,15 +111,14 @@ class Owner:
     def on_request(self, host: str, request: t.Request, payload: memoryview, answer: Reply) -> None:
         number = request.frame.shard if isinstance(request, t.Deliver) else request.shard
         held, committed = self._held.get(number), self._shared.commit.step
-        is_open = held and not held.awaits
         match request:
             case t.Deliver(frame=t.Frame(id=id)) if id.step <= committed:
                 answer(t.Done(), ())
-            case t.Deliver(tenure, frame) if held and is_open and held.tenure == tenure:
-                held.deliver(host, frame, payload, answer)
+            case t.Deliver(tenure) if held and held.takes_frames(tenure):
+                held.deliver(host, request, payload, answer)
             case t.Offer(id=id) if id.step <= committed:
                 answer(t.Lacking(()), ())
-            case t.Offer(tenure) if held and is_open and held.tenure == tenure:
+            case t.Offer(tenure) if held and held.takes_frames(tenure):
                 answer(held.lacking(request), ())
             case t.FetchWeights() if held:
                 held.serve_weights(request, answer)

@@ -1,7 +1,6 @@
 """The host process: it passes the leader's table and other hosts' requests to its parts."""
 
 import socket
-import time
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
@@ -11,7 +10,9 @@ from samebits.fleet.checks.host import HostChecks
 from samebits.fleet.checks.judging import Judge
 from samebits.fleet.compute.memory import ComputeMemory
 from samebits.fleet.compute.replicas import Replicas
+from samebits.fleet.host.disk_shares import DiskShares
 from samebits.fleet.host.fetches import Fetches
+from samebits.fleet.host.held_requests import HeldRequests
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.owner import Owner
 from samebits.fleet.host.passes import Passes
@@ -32,11 +33,8 @@ from samebits.transport import peers
 from samebits.transport.addresses import Address
 from samebits.transport.key_pairs import KeyPair
 
-FRAMES_ON_DISK, DIFFERENCES_ON_DISK = 8 * 10**9, 4 * 10**9  # 8 GB is left for states and passes
 DIFFERENCES_IN_MEMORY = 0.25  # of the shape's `spool_bytes`, with one working copy
 MOST_RECYCLED = 8 << 30  # of freed pages. A commit frees about half of what the shape allows.
-HOLD_SECONDS = 0.5  # for which an owner holds a request for weights that it will soon have
-ASK_AGAIN_SECONDS = 0.01
 
 
 class Identity(NamedTuple):
@@ -74,7 +72,8 @@ class HostProcess:
         self._loop, self._me, self._note_move = loop, me.name, note_move
         self._table = Table(Serial(), 0)
         self._moves, self._is_advancing = 0, False
-        self._held: list[Callback] = []
+        self._held = HeldRequests(loop)
+        self._disk = DiskShares(job.spec, shape, me.name)
         self._reports = Reports(loop, self._state, send)
         self._peers = peers.Peers(
             loop,
@@ -113,18 +112,18 @@ class HostProcess:
         )
         for_differences = int(DIFFERENCES_IN_MEMORY * shape.spool_bytes)
         for_frames = shape.spool_bytes - (for_differences if shape.copies == 1 else 0)
+        self._differences = Spool(for_differences, 0)
         self._fetches = Fetches(loop, me.name, requests)
         self._copies = WorkingCopies(
             shards,
             memory.copies,
             self._fetches,
-            Spool(for_differences, DIFFERENCES_ON_DISK),
+            self._differences,
             Threads(loop, "weights", cores),
             self._changed,
         )
         disk = Threads(loop, "spool", 1)
-        spool = Spool(0, FRAMES_ON_DISK)
-        self._outbox = Outbox(loop, requests, for_frames, spool, disk, self._changed)
+        self._outbox = Outbox(loop, requests, for_frames, Spool(0, 0), disk, self._changed)
         replicas = Replicas(loop, memory, loop.throw)
         self._passes = Passes(
             shards,
@@ -147,6 +146,10 @@ class HostProcess:
             )
             self._fetches.follow(roster)
             self._outbox.follow(roster.owners)
+        if roster and (roster is not before.roster or table.saves is not None):
+            differences, frames = self._disk.left(roster, is_saving=bool(self._table.saves))
+            self._differences.limit_disk(differences)
+            self._outbox.limit_disk(frames)
         if roster and commit:
             self._checks.follow(self._table)
             self._owner.follow(self._table)
@@ -194,35 +197,28 @@ class HostProcess:
         if isinstance(request, Judge):
             self._checks.on_request(request, payload, answer)
         elif isinstance(request, FetchWeights):
-            self._give_weights(host, request, reply, time.monotonic() + HOLD_SECONDS)
+            self._held.serve(request, partial(self._give_weights, host, request, reply))
         else:
             self._owner.on_request(host, request, payload, reply)
 
-    def _give_weights(self, host: str, request: FetchWeights, reply: Reply, until: float) -> None:
+    def _give_weights(self, host: str, request: FetchWeights, reply: Reply, is_last: bool) -> bool:
         """Every host asks just after a commit, which the owner may not have heard of or applied."""
+        is_answered = True
 
         def on_answer(message: Answer, buffers: Sequence[Buffer]) -> None:
+            nonlocal is_answered
             if isinstance(message, Later) and self._copies.serve(request, reply):
                 return
-            if isinstance(message, Later) and self._will_have(request) and time.monotonic() < until:
-                self._hold(partial(self._give_weights, host, request, reply, until))
+            if isinstance(message, Later) and self._will_have(request) and not is_last:
+                is_answered = False
             else:
                 reply(message, buffers)
 
         self._owner.on_request(host, request, memoryview(b""), on_answer)
+        return is_answered
 
     def _will_have(self, request: FetchWeights) -> bool:
         roster, commit = self._table.roster, self._table.commit
         if not (roster and commit):
             return False
         return roster.owners[request.shard].host == self._me and request.step > commit.step
-
-    def _hold(self, ask_again: Callback) -> None:
-        def release() -> None:
-            held, self._held = self._held, []
-            for each in held:
-                each()
-
-        if not self._held:
-            self._loop.later(ASK_AGAIN_SECONDS, release)
-        self._held.append(ask_again)

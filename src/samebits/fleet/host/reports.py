@@ -9,9 +9,10 @@ from samebits.fleet.messages import Added, Fact, Report, Serial, Table
 from samebits.system.loop import Loop
 
 # Between reports: so much for each member, so that the leader gets a thousand a second at most.
-GAP_A_MEMBER, LEAST_GAP, MOST_GAP = 0.001, 0.02, 0.1
+GAP_A_MEMBER, LEAST_GAP, MOST_GAP = 0.001, 0.02, 0.25
 LOOK_SECONDS = 0.1  # for news that only time makes
-QUIET_SECONDS = 0.3  # for what no step waits for: a total's leaves, `moves`, or nothing new
+# For what no step waits for: a total's leaves, `moves`, or nothing new.
+QUIET_SECONDS, QUIET_GAPS = 0.3, 3
 
 
 class Reports:
@@ -24,20 +25,19 @@ class Reports:
         self._table: Table | None = None
         self._first_said: dict[int, tuple[int, Fact]] = {}  # by the fact's identity
         self._last = Report(0, Serial())
-        self._sent_at = 0.0
+        self._sent_at, self._gap = 0.0, LEAST_GAP
         self._is_due = False
         self._look()
 
     def follow(self, table: Table) -> None:
-        self._table = table
+        members = len(table.roster.members) if table.roster else 0
+        self._table, self._gap = table, min(max(GAP_A_MEMBER * members, LEAST_GAP), MOST_GAP)
         self.soon()
 
     def soon(self) -> None:
         if self._table and not self._is_due:
-            members = len(self._table.roster.members) if self._table.roster else 0
-            gap = min(max(GAP_A_MEMBER * members, LEAST_GAP), MOST_GAP)
             self._is_due = True
-            self._loop.later(max(self._sent_at + gap - time.monotonic(), 0), self._report)
+            self._loop.later(max(self._sent_at + self._gap - time.monotonic(), 0), self._report)
 
     def _look(self) -> None:
         self.soon()
@@ -53,7 +53,8 @@ class Reports:
             at == number and not isinstance(x, Added) for at, x in self._first_said.values()
         )
         is_same = replace(state, number=number - 1, facts=(), moves=self._last.moves) == self._last
-        if is_same and not is_awaited and now < self._sent_at + QUIET_SECONDS:
+        quiet = max(QUIET_SECONDS, QUIET_GAPS * self._gap)
+        if is_same and not is_awaited and now < self._sent_at + quiet:
             return
         self._last, self._sent_at = replace(state, number=number, facts=()), now
         unheard = tuple(fact for at, fact in self._first_said.values() if at > table.heard)

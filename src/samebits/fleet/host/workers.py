@@ -100,10 +100,11 @@ class Workers:
         self.cores = Pool("updates", threads, partial(enter, "update"))
         self.matrices = Pool("matrices", 1, partial(enter, "update"))
         self.rebuilds = Pool("rebuilds", max(threads, LEAST_STORE_THREADS))
-        self.reads = Pool("reads", MOST_READS)  # of increments, for rebuilds
+        self.reads = Pool("reads", MOST_READS)  # of increments and saved totals, for heirs
         self.increments = Pool("increments", max(threads, LEAST_STORE_THREADS))
         self.hand_overs = Pool("hand-overs", 1)  # so that one total at a time is being coded
         self.saves = Pool("saves", 1)
+        self.totals = Pool("totals", 1)  # that are being saved
         self._is_closed = False
 
     def note_move(self) -> None:

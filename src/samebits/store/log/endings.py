@@ -14,6 +14,7 @@ from samebits.store.log.lease import require_no_earlier_generation, require_no_o
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import durable_log
 
+SAVED_TOTALS = "cluster/totals"  # of a fleet's open steps
 _ATTEMPTS = 100
 
 
@@ -52,6 +53,8 @@ def sweep_finished(store: Store) -> None:
         state = durable_log(store).state
         if any(is_garbage(state, *folder) for folder in list_folders(store)):
             collect_garbage(store, state)
+        if store.files(SAVED_TOTALS):
+            store.delete(SAVED_TOTALS)
 
 
 def pin(store: Store, step: int, protocol: str | None = None) -> None:

@@ -1,0 +1,64 @@
+"""Totals that owners leave in the store for an heir, while senders have no room to keep frames.
+
+Without them, one silent loss has nearly every finished leaf computed again. They are a cache: a
+file that is missing, old or damaged costs only those leaves. See journal/fleet-disk.md.
+"""
+
+from collections.abc import Iterable
+from contextlib import suppress
+
+from msgspec import DecodeError, Struct, msgpack
+
+from samebits.errors import SamebitsError
+from samebits.fleet import coding
+from samebits.fleet.host.totals import ChangedFrame, Total
+from samebits.fleet.transfers import Frame
+from samebits.store.backends.files import Store
+from samebits.store.log.endings import SAVED_TOTALS
+
+LEAVES_A_HOST = 0.5  # whose frames are at risk, from one save of a total to the next
+_MOST_BYTES = 1 << 40
+
+
+class _File(Struct, frozen=True, array_like=True):
+    """The `frame` names its try and its terms, and has the checksum of the `code`."""
+
+    frame: bytes
+    checksum: bytes
+    code: memoryview
+
+
+class SavedTotals:
+    """Its calls block. A shard has one file for each of the two open steps."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store.with_patience(0)
+
+    def write(self, total: Total) -> None:
+        frame, code = total.as_frame()
+        header = msgpack.encode(frame)
+        data = msgpack.encode(_File(header, coding.checksum(header), memoryview(code)))
+        del code
+        with suppress(SamebitsError):
+            self._store.replace(_name(total), data)
+
+    def add_to(self, totals: Iterable[Total]) -> None:
+        for total in totals:
+            if found := self._read(total):
+                with suppress(ChangedFrame):
+                    total.add(*found, "the store")
+
+    def _read(self, total: Total) -> tuple[Frame, memoryview] | None:
+        try:
+            file = msgpack.decode(self._store.read(_name(total), _MOST_BYTES) or b"", type=_File)
+            if coding.checksum(file.frame) != file.checksum:
+                return None
+            frame = msgpack.decode(file.frame, type=Frame)
+        except (SamebitsError, DecodeError):
+            return None
+        is_ours = (frame.id, frame.shard) == (total.id, total.shard.number)
+        return (frame, file.code) if is_ours else None
+
+
+def _name(total: Total) -> str:
+    return f"{SAVED_TOTALS}/{total.shard.number:05}-{total.id.step % 2}"
