@@ -1,0 +1,57 @@
+"""Hosts with no ranks, so that hundreds fit one machine. A leaf takes a time, and gives zeros."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from samebits.cluster.host import fleet_processes
+from samebits.fleet import coding
+from samebits.fleet.compute.memory import ComputeMemory
+from samebits.fleet.host import process
+from samebits.fleet.messages import LeafResult, TryId
+from samebits.fleet.transfers import Frame, Term
+from samebits.optim.state_shards import shards_of
+from samebits.system.loop import Loop
+
+FORWARD = 0.3  # of a leaf's time, before its first frame
+BURSTS = 12  # in which its frames come
+
+
+class Replicas:
+    def __init__(self, seconds: float, loop: Loop, memory: ComputeMemory, *_: object) -> None:
+        self._seconds, self._loop, self._shards = seconds, loop, shards_of(memory.spec)[::-1]
+        self._running: TryId | None = None
+        self._is_abandoned = False
+
+    def free(self) -> int:
+        return self._running is None
+
+    def run(
+        self, id: TryId, _: object, leaf: int, __: int, on_frame: Any, on_result: Any, *___: object
+    ) -> None:
+        def go_on(burst: int) -> None:
+            if self._is_abandoned or burst == BURSTS:
+                self._running = None
+                on_result(None if self._is_abandoned else LeafResult(1.0, 1, {}, (), self._seconds))
+                return
+            first, last = (len(self._shards) * each // BURSTS for each in (burst, burst + 1))
+            for shard in self._shards[first:last]:
+                for use in shard.uses:
+                    terms = (Term(leaf, use),)
+                    on_frame(Frame(id, shard.number, terms, 0, (), coding.checksum(b"")), b"")
+            later(self._seconds * (1 - FORWARD) / BURSTS, partial(go_on, burst + 1))
+
+        later: Callable[..., None] = self._loop.later
+        self._running, self._is_abandoned = id, False
+        later(self._seconds * FORWARD, partial(go_on, 0))
+
+    def abandon(self, id: TryId) -> None:
+        self._is_abandoned |= id == self._running
+
+    def hold(self, is_held: bool) -> None:
+        pass
+
+
+def install(seconds: float) -> None:
+    process.Replicas = partial(Replicas, seconds)
+    fleet_processes.fork_ranks = lambda *_, **__: []
