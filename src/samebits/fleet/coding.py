@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import replace
 from xxhash import xxh3_128_digest
 
 from samebits.arithmetic.floats import Array
@@ -19,9 +18,8 @@ Payload = bytes | bytearray | memoryview
 
 def encode(sums: Array, start: int, encoder: Encoder | None = None) -> tuple[Part, bytes]:
     """`sums` are int32, for a parameter's rows from `start` on. An `encoder` saves making one."""
-    checked = hashes.of_sums(sums)
-    runs = (encoder or Encoder()).encode(np.ascontiguousarray(sums))
-    code = b"".join([*(bytes(run) for _, run in runs), CODE_SLACK])
+    checked = hashes.of_sums(sums, start)
+    code = _code(sums, encoder)
     return Part(start, start + len(sums), len(code), sum=checked), code
 
 
@@ -30,8 +28,9 @@ def encode_touched(sums: Array, rows: Array, encoder: Encoder | None = None) -> 
     start, stop = int(rows[0]), int(rows[-1]) + 1
     touched = np.zeros(stop - start, np.bool_)
     touched[rows - start] = True
-    part, code = encode(sums, start, encoder)
-    return replace(part, stop=stop, touched=np.packbits(touched, bitorder="little").tobytes()), code
+    checked, code = hashes.of_sums(sums, rows), _code(sums, encoder)
+    bits = np.packbits(touched, bitorder="little").tobytes()
+    return Part(start, stop, len(code), bits, checked), code
 
 
 def checksum(payload: Payload) -> bytes:
@@ -58,6 +57,11 @@ def add(total_rows: Sums, first_row: int, parts: Sequence[Part], payload: Payloa
 def _touched(part: Part) -> Array | slice:
     bits = np.unpackbits(np.frombuffer(part.touched, np.uint8), bitorder="little")
     return np.flatnonzero(bits[: part.stop - part.start]) if part.touched else slice(None)
+
+
+def _code(sums: Array, encoder: Encoder | None) -> bytes:
+    runs = (encoder or Encoder()).encode(np.ascontiguousarray(sums))
+    return b"".join([*(bytes(run) for _, run in runs), CODE_SLACK])
 
 
 def _require_fit(parts: Sequence[Part], rows: range, nbytes: int) -> None:

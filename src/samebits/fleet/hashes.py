@@ -1,5 +1,8 @@
 """The hashes by which hosts check what they hold against the leader's table."""
 
+import math
+from functools import cache
+
 import numpy as np
 from blake3 import blake3
 from msgspec import msgpack
@@ -8,6 +11,7 @@ from xxhash import xxh3_128
 from samebits.arithmetic.floats import Array
 
 BYTES = 16
+_GOLDEN = np.uint64(0x9E3779B97F4A7C15)
 
 
 def of_value(value: object) -> bytes:
@@ -44,9 +48,26 @@ class WeightsHasher:
         return self._hasher.digest()
 
 
-def of_sums(sums: Array) -> int:
-    """The sum of int32 values, modulo 2^32. Any one flipped bit changes it.
+def of_sums(sums: Array, rows: int | Array) -> int:
+    """For int32 values of those `rows` of a parameter, or of all from that one on.
 
+    It adds them up modulo 2^32, each times an odd weight of its row and one of its column. So any
+    flipped bit changes it, and almost surely any piece that is lost, stale or in another's place.
     A total's is the sum of its frames', so a total that waits long needs no hash at each add.
     """
-    return int(sums.view(np.uint32).sum(dtype=np.uint32))
+    values = sums.view(np.uint32).reshape(len(sums), math.prod(sums.shape[1:]))
+    numbers = rows if np.ndim(rows) else rows + np.arange(len(sums))
+    by_row = np.einsum("ij,j->i", values, _column_weights(values.shape[1]))
+    return int(by_row @ _weights(np.asarray(numbers)))
+
+
+@cache
+def _column_weights(count: int) -> Array:
+    return _weights(-1 - np.arange(count))
+
+
+def _weights(numbers: Array) -> Array:
+    mixed = numbers.astype(np.uint64) * _GOLDEN
+    mixed = (mixed ^ mixed >> np.uint64(32)) * _GOLDEN
+    weights: Array = (mixed >> np.uint64(32)).astype(np.uint32) | np.uint32(1)
+    return weights

@@ -76,7 +76,8 @@ class LoneHost:
             name, term = shard.info.name, np.zeros(shard.shape, np.int32)
             coding.add(term, shard.rows.start, frame.parts, payload)
             assert frame.checksum == coding.checksum(payload)
-            assert hashes.of_sums(term) == sum(part.sum for part in frame.parts) % 2**32
+            checked = sum(part.sum for part in frame.parts) % 2**32
+            assert hashes.of_sums(term, shard.rows.start) == checked
             sums[name][shard.rows] += term
             flags[name] = quanta.merged([flags[name], frame.flags])
         losses = {leaf: (np.float32(x.loss).tobytes(), x.targets) for leaf, x in results.items()}

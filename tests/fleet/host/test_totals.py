@@ -90,3 +90,19 @@ def test_a_bit_that_flips_between_two_frames_is_found_and_not_handed_over(total,
     for use in total.check, total.as_frame:
         with pytest.raises(Diverged, match="are not those of the frames"):
             use()
+
+
+@pytest.mark.parametrize("damage", ["zeroed", "swapped in a row", "swapped rows"])
+def test_damage_that_leaves_the_plain_sum_as_it_was_is_found(total, damage):
+    sums = np.zeros(total.shard.shape, np.int32)
+    sums[2, :4] = 1, -1, 3, -3
+    part, code = coding.encode(sums, 0)
+    terms = (Term(0, total.shard.uses[0]),)
+    total.add(Frame(ID, total.shard.number, terms, 0, (part,), coding.checksum(code)), code, "h1")
+    total.check()
+    if damage == "swapped rows":
+        total.sums[2:4] = sums[3:1:-1]
+    else:
+        total.sums[2, :4] = 0 if damage == "zeroed" else (3, -3, 1, -1)
+    with pytest.raises(Diverged, match="are not those of the frames"):
+        total.check()

@@ -88,8 +88,9 @@ class Total:
 
     def check(self) -> None:
         """Call it after a use, so that whatever had changed by then is found."""
-        runs = map(self.rows, weight_coding.runs(self.shard.shape))
-        if self._error or sum(map(hashes.of_sums, runs)) % 2**32 != self._sum:
+        first, runs = self.shard.rows.start, weight_coding.runs(self.shard.shape)
+        found = (hashes.of_sums(self.rows(run), first + run.start) for run in runs)
+        if self._error or sum(found) % 2**32 != self._sum:
             raise self._error or self._changed()
 
     def as_frame(self) -> tuple[Frame, bytes]:
