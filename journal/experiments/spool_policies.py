@@ -126,9 +126,9 @@ def share(seed, count, rows, way, room, every, rate, kernels):
             if leaf.done > FORWARD and not leaf.is_void:
                 made = FRAMES * part / (1 - FORWARD)
                 keep(leaf, made, way, room, max(rate - others, 0) * tick)
-        if commit_at == math.inf and not todo[step] and now >= rebuilt_at:
-            if all(leaf.done >= 1 for leaf in leaves if leaf.step == step):
-                commit_at = now + COMMIT / kernels
+        is_due = commit_at == math.inf and not todo[step] and now >= rebuilt_at
+        if is_due and all(leaf.done >= 1 for leaf in leaves if leaf.step == step):
+            commit_at = now + COMMIT / kernels
         if now >= commit_at:
             counted, commit_at = (step * rows, alive), math.inf
             step += 1
