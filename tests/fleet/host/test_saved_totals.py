@@ -61,7 +61,7 @@ def test_an_heir_needs_no_frame_that_a_saved_total_has(tmp_path, monkeypatch, st
     def write(saved, total, real=SavedTotals.write):
         terms = set(total._terms)
         real(saved, total)
-        if (total.id.step, total.shard.number) == (3, shard):
+        if (total.id.step, total.shard.number) == (3, shard) and not lost:
             saved_terms.update(terms)
 
     def around(method, name, call):
