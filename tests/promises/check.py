@@ -218,6 +218,11 @@ def nothing_shown_is_lost(history):
             history.ledger.not_after(entry["index"]),
         )
         losses.append((history.after(last, "recovered"), {"at": first, "step": entry["step"]}))
+    for entry in history.logged("retired"):  # A wrong increment may fail a load before its void.
+        if entry.get("damage") and entry["checkpoints"][0] in voids.wrong_increments(history):
+            first = history.ledger.not_before(entry["index"])
+            last = history.ledger.not_after(entry["index"])
+            losses.append((history.after(last, "recovered"), {"at": first}))
     losses.sort(key=lambda loss: loss[0])
     highs = defaultdict(list)  # each new high, by how many voidings were over by then
     for at, what, step in sorted(seen):

@@ -1,4 +1,4 @@
-"""An owner's total may be a mapped file, and a disk loses whole sectors, not single bits."""
+"""A total waits for long, and must show the loss of a whole sector as well as a flipped bit."""
 
 from pathlib import Path
 
@@ -28,7 +28,6 @@ def lose_a_sector(file):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only a plain sum checks a total.")
 def test_a_lost_sector_of_a_total_changes_no_step(run, monkeypatch):  # noqa: F811
     for each in environment(file := run.trap("sector"), "lose_a_sector", __name__):
         monkeypatch.setenv(*each.split("=", 1))
