@@ -42,7 +42,7 @@ class Account:
     ) -> None:
         self._machines, self._rows = machines, rows
         self.ends: list[float] = []
-        self._records: list[StepRecord] = []
+        self.records: list[StepRecord] = []
         self._saves: list[float] = []
         committed: dict[int, float] = {}
         for time, entry in entries:
@@ -52,7 +52,7 @@ class Account:
                     time += record.seconds
                     if record.step not in committed:
                         self.ends.append(time)
-                        self._records.append(record)
+                        self.records.append(record)
                     committed[record.step] = time
             is_full = isinstance(entry, Saved) and not entry.checkpoint.is_increment
             if is_full and entry.checkpoint.step in committed:
@@ -111,7 +111,7 @@ class Account:
         seconds = sum(map(self.seconds, churn))
         gap = f"a change every {seconds / len(self.changes):.0f} s" if self.changes else "no change"
         yield f"Delivered {self._rates(churn)}, in {len(churn)} steps of {seconds:.0f} s with {gap}"
-        before, after = self._records[churn[0] - 1].times, self._records[-1].times
+        before, after = self.records[churn[0] - 1].times, self.records[-1].times
         if before and after:
             times = Times(*(b - a for a, b in zip(astuple(before), astuple(after), strict=True)))
             yield f"Time kept, by the account of `status`: {times.shares()['kept']:.1%}"
@@ -131,7 +131,7 @@ class Account:
             yield f"{self.cost(steps):6.1f} s for {text}: {self.share(steps):.1%}, steps of {took}"
 
     def _rates(self, steps: Sequence[int]) -> str:
-        tokens = sum(self._records[step].tokens for step in steps)
+        tokens = sum(self.records[step].tokens for step in steps)
         return f"{self.share(steps):.1%} and {tokens / sum(map(self.seconds, steps)):,.0f} tokens/s"
 
 

@@ -1,0 +1,124 @@
+"""The tables of a fleet's time: its phases, what its hosts did, and why the last were last."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from statistics import median
+
+import numpy as np
+
+from benchmarks.timeline.hosts import Host, Leaf, Window
+
+TICK = 0.1  # seconds between looks at what a host was doing
+SLOW = 1.2  # times a step's median leaf
+PHASES = (  # with the moment that ends each on a host, and how many steps later that is named
+    ("its last leaf is computed", "computed", 0),
+    ("its totals are whole", "summed", 0),
+    ("they are in the store", "stored", 0),
+    ("its updates are prepared", "prepared", 0),
+    ("it hears of the commit", "committed", 0),
+    ("it has the new weights", "ready", 2),
+)
+
+
+class Timeline:
+    """`commits` has when each step was committed."""
+
+    def __init__(self, hosts: Sequence[Host], commits: dict[int, float]) -> None:
+        self._hosts, self._commits = hosts, commits
+        self._results: dict[tuple[int, int], list[Leaf]] = defaultdict(list)
+        self._last_claims: dict[int, float] = {}
+        first_claims: dict[tuple[int, int], float] = {}
+        for host in hosts:
+            for leaf in host.leaves:
+                self._results[leaf.step, leaf.number].append(leaf)
+        for time, step, leaf in sorted(claim for host in hosts for claim in host.claims):
+            if first_claims.setdefault((step, leaf), time) == time:
+                self._last_claims[step] = time
+
+    def describe(self, steps: Sequence[int]) -> Iterator[str]:
+        yield "| Seconds after the commit before, median of the steps | Half | 90% | The last |"
+        yield "|---|--:|--:|--:|"
+        for text, what, later in PHASES:
+            if ends := [found for step in steps if (found := self._ends(step, what, later))]:
+                cells = np.median([np.percentile(each, [50, 90, 100]) for each in ends], axis=0)
+                yield f"| {text} | {' | '.join(f'{cell:.1f}' for cell in cells)} |"
+        yield ""
+        yield f"Hosts' time: {_shares(self.activities(steps))}"
+        yield from self._resources(steps)
+        times = [x.ended - x.began for host in self._hosts for x in host.leaves if x.step in steps]
+        usual, slowest = np.percentile(times, [50, 99])
+        yield f"A leaf took {usual:.1f} s, and the slowest 1% {slowest:.1f}."
+        yield f"Each step's last leaf: {dict(Counter(map(self.why_last, steps)))}"
+
+    def activities(self, steps: Sequence[int]) -> Counter[str]:
+        found = Counter[str]()
+        for host in self._hosts:
+            for step in steps:
+                start, end = self._window(step)
+                for now in np.arange(max(start, host.life.comes), min(end, host.life.taken), TICK):
+                    found[self._activity(host, step, now)] += 1
+        return found
+
+    def why_last(self, step: int) -> str:
+        results = [each for (at, _), each in self._results.items() if at == step]
+        start, end = self._window(step)
+        last = max((x for each in results for x in each if x.ended < end), key=lambda x: x.ended)
+        if last.ended < start:
+            return "done before the commit before"
+        if last.began > self._last_claims[step] + 1 and self._claims_of(last) > 1:
+            return "computed again"
+        usual = median(x.ended - x.began for each in results for x in each)
+        return "on a slower host" if last.ended - last.began > SLOW * usual else "begun last"
+
+    def _claims_of(self, leaf: Leaf) -> int:
+        return sum(claim[1:] == leaf[:2] for host in self._hosts for claim in host.claims)
+
+    def _window(self, step: int) -> Window:
+        return self._commits[step - 1], self._commits[step]
+
+    def _ends(self, step: int, what: str, later: int) -> list[float]:
+        """A host that came after the step began, or made a move after its commit, is left out."""
+        start, end = self._window(step)
+        limit = math.inf if what in ("committed", "ready") else end
+        hosts = (host for host in self._hosts if host.first("ready", step) <= start)
+        times = (
+            [x for x in host.moments.get((what, step + later), ()) if x <= limit] for host in hosts
+        )
+        return [max(each) - start for each in times if each]
+
+    def _activity(self, host: Host, step: int, now: float) -> str:
+        """`step` is the older of the two that are open."""
+        if leaf := next((x for x in host.leaves if x.began <= now < x.ended), None):
+            is_first = leaf is min(self._results[leaf.step, leaf.number], key=lambda x: x.ended)
+            return "passes" if is_first else "passes done twice"
+        if not host.leaves or now < host.leaves[0].began:
+            return "starting"
+        if now > host.leaves[-1].ended and host.life.taken < math.inf:
+            return "leaving"
+        unclaimed = [at for at in (step, step + 1) if now < self._last_claims.get(at, math.inf)]
+        claimed = [x.step for x in host.leaves if x.began > now and _has_claim(host, x, now)]
+        if not (wanted := claimed or unclaimed):
+            return "waiting for the commit"
+        is_ready = any(host.first("ready", at) <= now for at in wanted)
+        return "between leaves" if is_ready else "waiting for weights"
+
+    def _resources(self, steps: Sequence[int]) -> Iterator[str]:
+        used = Counter[str]()
+        for host in self._hosts:
+            for step in steps:
+                used.update(host.counts(self._window(step)))
+        for prefix, title in (("core ", "Cores' time"), ("thread ", "Of the owner's, by thread")):
+            named = {k.removeprefix(prefix): x for k, x in used.items() if k.startswith(prefix)}
+            yield f"{title}: {_shares(Counter(named))}"
+        sent, read, written = (used[x] / used["seconds"] / 1e6 for x in ("sent", "read", "written"))
+        yield f"A host sent {sent:.0f} MB/s. Its disk read {read:.0f} and wrote {written:.0f}."
+
+
+def _has_claim(host: Host, leaf: Leaf, now: float) -> bool:
+    return any(time <= now and (at, number) == leaf[:2] for time, at, number in host.claims)
+
+
+def _shares(counts: Counter[str]) -> str:
+    shares = ((name, count / counts.total()) for name, count in counts.most_common())
+    return ", ".join(f"{name} {share:.1%}" for name, share in shares if share >= 0.001)
