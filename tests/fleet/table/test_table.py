@@ -171,6 +171,37 @@ def test_a_host_with_a_slow_path_to_the_store_is_dropped():
     assert list(world.dropped) == ["h3"]
 
 
+def test_an_heir_isnt_called_slow_beside_owners_that_were_done_before_a_new_leader():
+    world = running(5)
+    for host in world.hosts.values():
+        host.update_seconds = 2 * PATIENCE
+    world.hosts["h3"].update_seconds = 3 * PATIENCE
+    while not all(x.prepared and x.prepared.id.step == 5 for x in world.hosts["h2"].owned.values()):
+        world.run(0.25)
+    world.elect()
+    world.run_to(6)
+    assert not world.dropped
+
+
+def test_a_slower_owner_hands_some_shards_over():
+    world = running()
+    before = Counter(owners(world))
+    world.hosts["h3"].update_seconds = 6
+    world.run_to(10)
+    assert Counter(owners(world))["h3"] < before["h3"] and not world.dropped
+    assert {donor for _, _, _, donor in world.acquisitions} == {"h3"}
+
+
+def test_spooled_leaves_get_no_backups_during_a_long_rebuild(monkeypatch):
+    monkeypatch.setattr(toy_hosts, "REBUILD_SECONDS", 40)
+    monkeypatch.setattr(toy_hosts, "REBUILDS_TAKE_FRAMES", False)
+    world = running()
+    held = len(world.hosts["h3"].leaves)
+    world.kill("h3")
+    world.run_to(5)
+    assert repeated_leaves(world) <= held
+
+
 def test_slow_updates_on_all_hosts_drop_none():
     world = running()
     for host in world.hosts.values():

@@ -13,6 +13,7 @@ from samebits.store.checkpoints.shards import BlockRange, Shard
 
 REBUILD_SECONDS, HANDOVER_SECONDS, UPDATE_SECONDS, SAVE_SECONDS = 6.0, 1.0, 1.0, 25.0
 STALL_SECONDS = 5.0
+REBUILDS_TAKE_FRAMES = True  # A real heir's link may have no room for them.
 TERM_FLAGS = int(np.float32(1).view(np.int32))
 
 
@@ -124,6 +125,8 @@ class ToyHost:
                 if not (peer := world.reach(self.name, owner.host)):
                     blocked.add(owner.host)
                 elif (x := peer.owned.get(shard)) and x.tenure == owner.tenure and id in peer.open:
+                    if x.step is None and not REBUILDS_TAKE_FRAMES:
+                        continue
                     x.totals.setdefault(id, set()).add(leaf)
                     world.senders.setdefault(id.step, set()).add(self.name)
                     got[shard] = owner.tenure

@@ -2,12 +2,10 @@
 
 from collections import Counter
 from collections.abc import Collection, Mapping
-from statistics import median_low
 
 from samebits.fleet.table.hosts import HostView
+from samebits.fleet.table.paces import Paces
 from samebits.fleet.table.status import Work
-
-SLOW = 4  # times the usual host's seconds from a decision to its shards' being ready to commit
 
 
 class Deadlines:
@@ -17,17 +15,14 @@ class Deadlines:
         self._leader, self._patience, self._watchdog = leader, patience, watchdog
         self._stalled_at: float | None = None
         self._owes_since: dict[str, float] = {}
-        self._updates_since: dict[str, float] = {}
-        self._update_seconds: dict[str, float] = {}  # in the step under way
-
-    def on_committed(self) -> None:
-        self._updates_since, self._update_seconds = {}, {}
+        self.paces = Paces(patience)
 
     def to_drop(
         self, hosts: Mapping[str, HostView], loads: Mapping[str, int], work: Work, now: float
     ) -> dict[str, str]:
         here = hosts.keys()
-        slow = self._slow(work.updating & here, work.done & here, loads, now)
+        self.paces.note(work.updating & here, work.done & here, loads, now)
+        slow = self.paces.too_slow(now)
         stuck = self._stuck(hosts, work.owing & here, now)
         return (
             dict.fromkeys(slow, "was far slower than others to update and store its shards")
@@ -70,23 +65,4 @@ class Deadlines:
             name
             for name, since in self._owes_since.items()
             if now - max(since, hosts[name].moved_at) > self._watchdog
-        ]
-
-    def _slow(
-        self, updating: Collection[str], done: Collection[str], loads: Mapping[str, int], now: float
-    ) -> list[str]:
-        """Those that take far longer than others for a decided step, with all that it needs."""
-        for name in sorted(done):
-            self._update_seconds.setdefault(name, now - self._updates_since.get(name, now))
-        self._updates_since = {
-            name: self._updates_since.get(name, now) for name in sorted(updating)
-        }
-        if not updating or len(done) <= len(updating):
-            return []
-        usual = median_low(self._update_seconds[name] for name in done)
-        usual_load = median_low(loads[name] for name in done)
-        return [
-            name
-            for name, since in self._updates_since.items()
-            if now - since > SLOW * usual * max(loads[name] / usual_load, 1) + self._patience
         ]

@@ -61,7 +61,7 @@ class Leaves:
                     leaves.due_from.setdefault(number, now)
 
     def put_off(self, now: float) -> None:
-        """While an heir has yet to take frames, no leaf is late for want of them."""
+        """While an heir is getting its shard and the frames, no leaf is late for want of them."""
         for each in self.tries.values():
             each.due_from |= dict.fromkeys(each.results, now)
 

@@ -9,7 +9,7 @@ from samebits.fleet.messages import Ownership, Serial
 UNEVEN = 1.15  # times the mean load, above which a host gives shards away
 INTAKE = 1 / 3  # of the mean load, which a host may take in a step to even out the loads
 
-Cores = Mapping[str, int]  # of the hosts that may get shards
+Cores = Mapping[str, float]  # of the hosts that may get shards
 
 
 class Owners:
@@ -37,8 +37,8 @@ class Owners:
     ) -> None:
         """Gives the largest such shard to the least loaded host, and so on.
 
-        A commit waits for the slowest rebuild. So a shard that nobody can hand over goes to the
-        host that has least to rebuild, even if a joiner owns less.
+        A commit waits for the slowest heir. So what a host has yet to acquire counts twice, and a
+        shard that nobody can hand over goes to the host with least of that, whatever it owns.
         """
         for shard, owner in enumerate(self.of):
             if owner.donor and (has_state(shard) or not is_here(owner.donor)):
@@ -47,21 +47,21 @@ class Owners:
         orphans = [x for x in self._largest_first if self.of[x].host not in staying]
         if not (orphans and staying):
             return
-        loads, rebuilding = Counter(self.loads()), Counter[str]()
+        loads, acquiring = Counter(self.loads()), Counter[str]()
         for shard, owner in enumerate(self.of):
-            if not (owner.donor or has_state(shard)):
-                rebuilding[owner.host] += self._sizes[shard]
+            if not has_state(shard):
+                acquiring[owner.host] += self._sizes[shard]
 
         def burden(is_rebuilt: bool, host: str) -> tuple[float, float, str]:
-            return is_rebuilt * rebuilding[host] / staying[host], loads[host] / staying[host], host
+            pending = acquiring[host] / staying[host]
+            return is_rebuilt * pending, loads[host] / staying[host] + pending, host
 
         for shard in orphans:
             owner = self.of[shard]
             hands_over = is_here(owner.host) and has_state(shard)
-            is_rebuilt = not (hands_over or owner.donor)
-            heir = min(staying, key=partial(burden, is_rebuilt))
+            heir = min(staying, key=partial(burden, not (hands_over or owner.donor)))
             loads[heir] += self._sizes[shard]
-            rebuilding[heir] += is_rebuilt * self._sizes[shard]
+            acquiring[heir] += self._sizes[shard]
             self._move(shard, heir, hands_over)
 
     def even_out(self, cores: Cores, has_state: Callable[[int], bool]) -> None:

@@ -179,7 +179,7 @@ class FleetTable:
         self._steps.on_committed(chain, self._committing)
         self._whole, self._committing, self._may_even_out = None, [], True
         self._status.forget_older_steps()
-        self._deadlines.on_committed()
+        self._deadlines.paces.on_committed()
 
     def begin_save(self) -> None:
         """Has the committed step saved in full. Steps go on meanwhile."""
@@ -222,7 +222,11 @@ class FleetTable:
             heirs or staying, self._hosts.__contains__, self._status.has_state
         )
         if self._may_even_out:
-            self._owners.even_out(started, self._status.has_state)
+            # A joiner's link is busy with its first weights.
+            able = (x for x in started if x in owning or self._hosts[x].report.ready)
+            parts = self._deadlines.paces.parts
+            cores = {name: staying[name] * parts.get(name, 1) for name in able}
+            self._owners.even_out(cores, self._status.has_state)
             self._may_even_out = False
 
     def _note_leaves(self, now: float) -> None:
@@ -233,7 +237,8 @@ class FleetTable:
             leaves.added = -1
             for shard in self._summed:
                 leaves.added &= self._status.added(shard, leaves.id)
-        if any(owner.donor for owner in self._owners.of):
+        owners = enumerate(self._owners.of)
+        if any(owner.donor or not self._status.has_state(shard) for shard, owner in owners):
             self._leaves.put_off(now)
 
     def _advance_the_step(self, now: float) -> None:
