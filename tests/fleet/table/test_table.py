@@ -175,7 +175,7 @@ def test_an_heir_isnt_called_slow_beside_owners_that_were_done_before_a_new_lead
     world = running(5)
     for host in world.hosts.values():
         host.update_seconds = 2 * PATIENCE
-    world.hosts["h3"].update_seconds = 3 * PATIENCE
+    world.hosts["h3"].update_seconds = 5 * PATIENCE
     while not all(x.prepared and x.prepared.id.step == 5 for x in world.hosts["h2"].owned.values()):
         world.run(0.25)
     world.elect()
