@@ -127,7 +127,8 @@ def _after_failed_test(state: RunState, test: FailedTest) -> RunState:
     new = suspicion_of(state, [test.host.hostname], test.cause)
     saved = not_rechecked(last_step_of(steps_of(state, new.suspects), test.step), state)
     doubt = _firm_doubt(state, test.step, _FAILED_A_TEST, new.suspects)  # It may pass its next.
-    state = _plus(state, replace(new, steps=new.steps + saved))
+    if not test.idle:
+        state = _plus(state, replace(new, steps=new.steps + saved))
     others = (
         each
         for each in state.rechecks.doubts

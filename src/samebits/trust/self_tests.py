@@ -12,7 +12,8 @@ class FailedTest(Struct, frozen=True):
     """A `host` got a known answer wrong as `generation` began, or after it had ended.
 
     `step` is the last one that its machine computed for a checkpoint, or 0. It is `guessed` if the
-    log doesn't say which machines did, and the host is then not barred for it.
+    log doesn't say which machines did, and the host is then not barred for it. Nor is an `idle`
+    one, whose machine was new to the run, and which a fleet had named but given no work.
     """
 
     host: Suspect
@@ -20,6 +21,7 @@ class FailedTest(Struct, frozen=True):
     step: Count
     text: str
     guessed: bool = False
+    idle: bool = False
 
     @property
     def cause(self) -> str:

@@ -1,6 +1,8 @@
 """Real pieces between real `Peers`. A bad host flips a bit of every hash that it makes."""
 
+import gc
 import os
+import weakref
 from contextlib import ExitStack, closing
 from functools import partial
 from random import Random
@@ -202,3 +204,22 @@ def test_a_judge_whose_memory_changes_the_piece_accuses_nobody(fleet_of):
     fleet.hosts["a1"].give()
     assert fleet.named_by("a1") == judge.name
     assert not judge.judging.differs
+
+
+def test_a_piece_that_has_passed_is_freed_without_the_garbage_collector(fleet_of):
+    fleet, freed = fleet_of("a1 b1"), []
+    judging = fleet.hosts["a1"].judging
+
+    def submit(case, on_passed, real=judging.submit):
+        payload = np.frombuffer(b"".join(case.payload), np.uint8).copy()
+        weakref.finalize(payload, freed.append, True)
+        real(case._replace(payload=[payload]), on_passed)
+
+    judging.submit = submit
+    gc.disable()
+    try:
+        fleet.hosts["a1"].give()
+        fleet.loop.run(lambda: fleet.passed)
+        assert freed
+    finally:
+        gc.enable()

@@ -253,7 +253,7 @@ class Fleet:
         self.now += TABLE_SECONDS
         self.on_tick()
         table = self.table
-        for name in table.released():
+        for name in table.released(self.now):
             if name in self.hosts:
                 self.kill(name)
         members = {name: (host.address, host.pair.public) for name, host in self.hosts.items()}

@@ -16,7 +16,8 @@ from samebits.fleet.host.acquire import ChainDamaged, MissedHash
 from samebits.fleet.host.totals import Total
 from samebits.fleet.weight_coding import Rows
 from samebits.store import open_store
-from samebits.store.checkpoints.manifests import read_manifest
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.checkpoints.manifests import manifest_name, read_manifest
 from samebits.store.checkpoints.shards import Draft, check_shard
 from tests.fleet.host.owners import Fleet, Recorded
 from tests.fleet.host.test_owner import JOBS, STEPS, check_every_checkpoint
@@ -232,6 +233,17 @@ def test_owners_go_on_from_what_the_reference_saved(name, uncapped, tmp_path):
         files = read_manifest(fleet.store, fleet.chain[0]).shards
     assert {tmp_path / file.name for file in files if file.frozen} == frozen
     assert bool(frozen) == (name == "lora")
+
+
+def test_frozen_weights_are_saved_though_the_bases_manifest_is_damaged(tmp_path):
+    with Fleet(recorded("lora"), tmp_path) as fleet:
+        fleet.stop_at(2)
+        flip(tmp_path / manifest_name(fleet.chain[0]), 10)
+        fleet.table.begin_save()
+        fleet.finish_saves()
+        assert fleet.chain[0].step == 2
+        assert any(file.frozen for file in read_manifest(fleet.store, fleet.chain[0]).shards)
+        CheckpointReader(fleet.store, fleet.job.spec, fleet.chain[0]).check()
 
 
 @pytest.mark.parametrize("is_whole", [True, False])

@@ -124,7 +124,7 @@ class World:
         table = self.table
         silent = [name for name in self.members if self.now - self.heard[name] > SILENCE]
         self.dropped |= table.to_drop()
-        for name in [*silent, *table.released(), *table.to_drop()]:
+        for name in [*silent, *table.released(self.now), *table.to_drop()]:
             if len(self.hosts) > 1 and self.members.pop(name, None):
                 self.note(f"{name} goes: {table.to_drop().get(name, '')}")
                 self.named[name] = self.step + 2

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from samebits.errors import Diverged
+from samebits.fleet import messages as m
 from samebits.fleet.table.owners import UNEVEN
 from samebits.fleet.table.steps import UnvouchedState
 from tests.fleet.table import toy_hosts
@@ -245,3 +246,16 @@ def test_an_heir_with_other_sums_than_were_decided_on_stops_the_step():
     world.squares = lambda shard: "2" if shard in lost else "1"
     world.run_to(5)
     assert isinstance(world.table.failure, Diverged) and world.step == 4
+
+
+def test_a_backup_with_another_result_than_the_first_stops_the_step():
+    world = running()
+    slow = world.hosts[world.join(leaf_seconds=1000.0)]
+    slow._result = lambda leaf: m.LeafResult(-1.0, 3, {}, (), 1.0)
+    world.hosts["h2"].update_seconds = 10  # The step stays open after its backup has come.
+    while not repeated_leaves(world):
+        world.run(0.25)
+    slow.leaves = dict.fromkeys(slow.leaves, (world.now, {}))
+    step = world.step
+    world.run(60)
+    assert "different results for leaf" in str(world.table.failure) and world.step == step

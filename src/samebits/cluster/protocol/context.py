@@ -183,6 +183,7 @@ class Context:
         self.beat = min(0.5, self.timeout / 6)
         self.late = 4 * self.beat  # a silence that an agent's own sleep can't explain
         self.left_out_until = 0.0
+        self.compares_writes_until = 0.0  # while this leader has its members time the store
         self.script = Script.READY if setup.me.has_feed else Script.ABSENT
         self.now = 0.0
         self.inbox: deque[Event] = deque()

@@ -102,6 +102,7 @@ class FailurePolicy:
         self.damaged = dict(context.setup.damaged)
         # None from each new damage until they have been listed.
         self.spares: Spares | None = None if self.damaged else Spares()
+        self.missed_digest: Checkpoint | None = None  # in a fleet, which then checks every part
         self._cases: dict[tuple[str, object], _Case] = {}
         self._proven: set[str] = set()  # the hosts that made the last checkpoint
         self._link_ends: set[str] = set()

@@ -42,10 +42,11 @@ class Follower:
         self._finding: m.Finding | None = None
         self.unlogged: m.Finding | None = None  # the same, until this host has heard of a void
         self._greeted = False
+        self._term = "", 0.0  # the reason and the end of the last quarantine that was shown
         self._first_generation = 0
         self._probe_at = 0.0
         self._outages = 0  # heartbeats of a leader that lacked the store
-        self._touch_at = self._reached_until = 0.0
+        self._touch_at = self._reached_until = self._write_seconds = 0.0
         self._activity = m.Activity()
         self.leaving = self._interrupted = False
         self._deadline: float | None = None  # in its cloud's notice
@@ -120,6 +121,7 @@ class Follower:
                     self.halt()
                 if message.lacks_store:
                     self._outages += 1
+                if message.lacks_store or message.compares_writes:
                     self._try_the_store()
                 self._obey(message.orders)
                 self._answer()
@@ -141,9 +143,7 @@ class Follower:
                     self._obey(message.orders)
                 context.actions.append(Show(message))
             case m.LeftOut(reason, seconds):
-                context.left_out_until = context.now + seconds
-                text = f"Host {context.name} is left out for {seconds:.0f} s: {reason}"
-                context.actions.append(Show(m.Notice(text)))
+                self._on_left_out(reason, seconds)
             case m.Notice():
                 if isinstance(message, m.Voided):
                     self.unlogged = None
@@ -238,15 +238,25 @@ class Follower:
 
     def _try_the_store(self) -> None:
         """If this host can write there, the leader's trouble is its own, and it must make way."""
-        context = self._context
+        context, began = self._context, self._context.now
 
         def reached(_: None) -> None:
+            self._write_seconds = context.now - began
             self._reached_until = context.now + context.timeout / 2
 
         is_due = context.now >= self._touch_at and not context.asking("lease")
         if is_due and self.leader != context.name:
             self._touch_at = context.now + context.timeout / 4
             context.ask(TouchStore(), reached, otherwise=lambda _: None)
+
+    def _on_left_out(self, reason: str, seconds: float) -> None:
+        """Each leader and generation may say so again, but the user hears of a term once."""
+        context = self._context
+        context.left_out_until = ends = context.now + seconds
+        if reason != self._term[0] or ends > self._term[1] + context.timeout:
+            text = f"Host {context.name} is left out for {seconds:.0f} s: {reason}"
+            context.actions.append(Show(m.Notice(text)))
+            self._term = reason, ends
 
     def _greet(self, ping: m.Ping) -> None:
         """Tells the user that this host is admitted, since joining can take minutes.
@@ -309,7 +319,7 @@ class Follower:
     def _answer(self) -> None:
         if self._ping is None:
             return
-        setup = self._context.setup
+        setup, reaches_store = self._context.setup, self._context.now < self._reached_until
         self.tell(
             m.Pong(
                 self._ping.serial,
@@ -325,13 +335,14 @@ class Follower:
                 finding=self._finding,
                 first_generation=self._first_generation,
                 store_hangs=self._context.waited("lease") > self._probe_seconds,
-                reaches_store=self._context.now < self._reached_until,
+                reaches_store=reaches_store,
                 activity=self._activity,
                 interrupted=self._interrupted,
                 seconds_left=self._seconds_left(),
                 script=self._context.script,
                 ran=self._ran,
                 fleet=self._fleet,
+                write_seconds=self._write_seconds if reaches_store else None,
             )
         )
 

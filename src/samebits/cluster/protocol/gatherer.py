@@ -34,6 +34,7 @@ from samebits.errors import Diverged
 from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.times import Times
+from samebits.store.checkpoints.retention import is_owed_a_full_save
 from samebits.store.checkpoints.spares import Spares, none_whole
 from samebits.store.log.entries import RunState, Setbacks
 from samebits.trust.faults import hostname_of, machine_of
@@ -100,7 +101,7 @@ class Gatherer:
             self._resign(self.cause, 0.0)
             return
         if (
-            self._ending.release_hosts(self.donors | leavers)
+            (not self._owes_a_last_save() and self._ending.release_hosts(self.donors | leavers))
             or context.name not in membership.members
             or self._admission.in_doubt
             or self._lacks_checkpoint()
@@ -158,6 +159,17 @@ class Gatherer:
             return []
         is_sound = found and self._policy.checkpoint(state) == state.latest
         return found if is_sound and has_judges([pong.host for pong in found], state) else []
+
+    def _owes_a_last_save(self) -> bool:
+        """Whether a fleet that has taken its last step may still be there to save it in full."""
+        context, membership, state = self._context, self._membership, self._log.state
+        if not (self.fleet and is_owed_a_full_save(state, state.latest)):
+            return False
+        pongs = [member.pong for member in membership.members.values()]
+        if not any(pong.fleet and self._setup.release(state, pong.until) for pong in pongs):
+            return False
+        is_early = context.now < membership.last_arrival + context.timeout / 3
+        return bool(self._survivors() or (membership.absent and is_early))
 
     def _can_hand_over(self) -> bool:
         members = self._membership.members

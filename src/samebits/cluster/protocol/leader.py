@@ -252,8 +252,10 @@ class Leader:
             hosts = [h for h in state.current.hosts if h.address and not self._is_barred(h)]
             if self.has_first_lease:  # The log came with a backup, and names the original's hosts.
                 hosts = []
+            # A fleet's leader that has stepped down still has shards to keep or to hand over.
+            may_be_there = state.current.fleet and self._deposed not in self.membership.silent_since
             self.membership.expect(
-                (host.name, host.address) for host in hosts if host.name != self._deposed
+                (x.name, x.address) for x in hosts if may_be_there or x.name != self._deposed
             )
             if state.live and hosts:
                 self._gatherer.fleet = state.current.fleet or 0
@@ -366,7 +368,8 @@ class Leader:
     def _begin_fleet(self, begin: m.Begin, fleet: Fleet, history: History) -> FleetCommitter:
         context, membership, plan = self._context, self.membership, begin.plan
         is_broken = self._has_lost_a_file and not fleet.shapes
-        tracker = FleetTracker(context, plan, history, fleet.spec, is_broken)
+        has_missed = bool(fleet.shapes) and self._policy.missed_digest in plan.chain
+        tracker = FleetTracker(context, plan, history, fleet.spec, is_broken, has_missed)
         members = FleetMembers(context, membership, begin, fleet.shapes)
         monitor = FleetMonitor(context, membership, self._policy, members, tracker)
         members.start(members.working, plan)

@@ -169,7 +169,13 @@ class Membership:
         if generation != self._ping.generation:
             self._roll_call = serial
         self._ping = m.Ping(
-            serial, self._ping.spec, generation, orders, context.lacks_store, context.silence_limit
+            serial,
+            self._ping.spec,
+            generation,
+            orders,
+            context.lacks_store,
+            context.silence_limit,
+            compares_writes=context.now < context.compares_writes_until,
         )
         self._ping_at = context.now + context.beat
         self.tell_all(self._ping)
@@ -202,10 +208,11 @@ class Membership:
         self.has_quiet_member = bool(quiet)
         silent = [name for name in quiet if self.members[name].heard < deadline]
         for name in silent:
-            address = self.members[name].pong.host.address
+            pong = self.members[name].pong
             self.silent_since[name] = self.members[name].heard
             self.remove(name, f"was silent for {round(context.silence_limit, 2):g} s")
-            self.absent[name] = address
+            if not (pong.leaving and pong.fleet):  # or its notice has run out
+                self.absent[name] = pong.host.address
             self._fresh = context.pings + 1
         if silent or context.now >= self._ping_at:
             self.ping(generation, orders)

@@ -208,6 +208,7 @@ class Ping(Struct, frozen=True, tag=True):
     """The leader's heartbeat. It names the generation that should run, or 0 for none.
 
     While the leader `lacks_store`, members try the store too, to show whose fault that is.
+    They do so too while it `compares_writes`, because its own are slow.
     A `silence_limit` replaces the time-out for silent hosts, the leader included.
     """
 
@@ -217,6 +218,7 @@ class Ping(Struct, frozen=True, tag=True):
     orders: Orders
     lacks_store: bool = False
     silence_limit: float = 0.0
+    compares_writes: bool = False
 
 
 class Ran(Struct, frozen=True):
@@ -237,7 +239,7 @@ class Pong(Struct, frozen=True, tag=True):
     has been in a generation. `spec` is sent only if the leader's differs. It has `waited` so
     many seconds in all for heartbeats that were late. `finding` is the last that its ranks made.
     With `store_hangs`, its ranks are quiet, and the store doesn't answer this host. With
-    `reaches_store`, it has just written there, though the leader can't. It has the processes of
+    `reaches_store`, it has just written there, which took `write_seconds`. It has the processes of
     that `fleet`.
     """
 
@@ -261,6 +263,7 @@ class Pong(Struct, frozen=True, tag=True):
     ran: Ran = Ran()
     seconds_left: float | None = None  # if it is `leaving`, and its cloud has named a deadline
     fleet: int = 0
+    write_seconds: float | None = None
 
 
 class Begin(Struct, frozen=True, tag=True):

@@ -69,6 +69,8 @@ class Referee:
         """Starts to log a wrong result that the log lacks. Returns whether there was one."""
         state, needed = self._log.state, self._context.setup.settings.cluster.min_hosts
         pongs = [member.pong for member in self._membership.members.values()]
+        if isinstance(tracker, FleetTracker):
+            pongs = [pong for pong in pongs if not tracker.has_failed_idle(pong)]
         is_disputed = any(each.disputed for each in state.rechecks.suspicions or ())
         if is_disputed and tracker and not isinstance(tracker, RecheckTracker):
             self._halt()  # A fork's replay has logged that.

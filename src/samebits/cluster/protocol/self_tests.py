@@ -5,6 +5,8 @@ The failure is logged, and nothing more is committed until hosts that pass have 
 - If one of them was in the job with the failed host, it is that machine which is bad. It is barred,
   and the steps that await its spot checks are voided, as after any that it fails.
 - The steps that it casts doubt on are unproven, so `search` rechecks them.
+
+A machine that fails as it first joins a fleet has had a part in nothing. It is only put in doubt.
 """
 
 from collections.abc import Collection, Iterable, Sequence
@@ -51,7 +53,7 @@ def witnessed(
     for test in state.self_tests.failed:
         retrying = plan.working_hosts + [x for x in plan.hosts if x.name in plan.sitting_out]
         is_back = any(test.host.means(host.name, host.hostname) for host in retrying)
-        if test.guessed or (is_back and test.generation < plan.generation):
+        if test.guessed or test.idle or (is_back and test.generation < plan.generation):
             continue
         has_witness = any(first <= test.generation for first in joined)
         if has_witness and not _was_barred(test.host, test.generation, state):

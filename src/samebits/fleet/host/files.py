@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator, Sequence
 
+from samebits.errors import Damaged
 from samebits.fleet.host.acquire import Chain
 from samebits.fleet.host.state import State
 from samebits.fleet.host.totals import Total
@@ -12,6 +13,7 @@ from samebits.store.backends.files import Store
 from samebits.store.checkpoints import frozen
 from samebits.store.checkpoints.shards import SHARD_BYTES, Blocks, Draft, Shard, cut
 from samebits.store.checkpoints.sums import SumsRecorder
+from samebits.store.log.run_log import RunLog
 
 Files = tuple[Shard, ...]
 
@@ -64,9 +66,9 @@ class FileWriter:
         shard, store = state.shard, self._store
         is_lasting = not shard.info.trainable and self._stores_frozen_once
         if is_lasting and chain.parts:
-            if lasting := [file for file in chain.base().shards if file.frozen]:
+            if lasting := self._frozen_files(chain):
                 return self._named_again(state, lasting)
-            is_lasting = False  # A fork has no starting weights from which to mend them.
+            is_lasting = lasting is None
         blocks = [(block.id, arrays) for block, arrays in shard.by_block(state.arrays).items()]
         files = []
         for part, some in enumerate(cut(blocks)):
@@ -81,6 +83,19 @@ class FileWriter:
             self._workers.note_move()
         state.check()
         return tuple(files)
+
+    def _frozen_files(self, chain: Chain) -> Files | None:
+        """The base's, or None if it is damaged, and they are to be written again.
+
+        A fork has none, since it has no starting weights from which to mend them.
+        """
+        try:
+            return tuple(file for file in chain.base().shards if file.frozen)
+        except Damaged:
+            state = RunLog(self._store).state
+            if chain.parts[0] not in state.with_files:  # It was retired, and a new chain follows.
+                raise
+            return () if state.origin else None
 
     def _named_again(self, state: State, lasting: Sequence[Shard]) -> Files:
         """The frozen files that begin in this shard, however their writer cut them."""

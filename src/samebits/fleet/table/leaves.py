@@ -6,6 +6,7 @@ from statistics import median
 
 from samebits.fleet.messages import Claim, LeafResult, Serial, TryId
 from samebits.fleet.table.hosts import HostView
+from samebits.fleet.table.steps import DifferentSums
 
 # An owner's report may come so long after that of the sender whose frames it has taken.
 REPORT_LAG = 1.0
@@ -33,12 +34,17 @@ class TryLeaves:
 
 
 class Leaves:
-    """A leaf is overdue only after `patience` more seconds."""
+    """A leaf is overdue only after `patience` more seconds. Two results may show a `difference`."""
 
     def __init__(self, patience: float, next_serial: Callable[[], Serial]) -> None:
         self._patience, self._next_serial = patience, next_serial
         self.tries: dict[TryId, TryLeaves] = {}  # the older step's first
+        self.difference: DifferentSums | None = None
         self._times = deque[float](maxlen=_TIMES_KEPT)
+
+    @property
+    def usual_seconds(self) -> float:
+        return median(self._times or [0.0])
 
     def open(self, counts: dict[TryId, int]) -> None:
         self.tries = {id: self.tries.get(id) or TryLeaves(id, n) for id, n in counts.items()}
@@ -101,6 +107,12 @@ class Leaves:
             leaves.results[leaf] = host.name, result
             host.leaf_seconds = result.seconds
             self._times.append(result.seconds)
+        first_host, first = leaves.results[leaf]
+        if first_host != host.name and _content(result) != _content(first):
+            self.difference = DifferentSums(
+                f"Hosts {first_host} and {host.name} got different results for leaf {leaf} of step "
+                f"{leaves.id.step}."
+            )
 
     def _by_urgency(
         self, tries: Sequence[TryLeaves], now: float
@@ -125,7 +137,17 @@ class Leaves:
     def _can_take(self, host: HostView, leaves: TryLeaves, leaf: int, now: float) -> bool:
         if leaves.id.step not in host.report.ready or host.name in leaves.coming.get(leaf, ()):
             return False
-        if not host.host.is_leaving:
-            return True
-        needed = LEAVERS_MARGIN * host.leaf_seconds + REPORT_LAG
-        return host.leaf_seconds > 0 and now + needed < host.host.leaves_at
+        return has_time(host, now)
+
+
+def has_time(host: HostView, now: float) -> bool:
+    """Whether it would finish another leaf before it has to go."""
+    if not host.host.is_leaving:
+        return True
+    needed = LEAVERS_MARGIN * host.leaf_seconds + REPORT_LAG
+    return host.leaf_seconds > 0 and now + needed < host.host.leaves_at
+
+
+def _content(result: LeafResult) -> tuple[object, ...]:
+    """A NaN's sign and payload differ between processors."""
+    return result.loss.hex(), result.targets, result.named, result.worst

@@ -26,11 +26,16 @@ from samebits.store.log.entries import Checkpoint
 
 
 class UnvouchedState(Diverged):
-    """The shards don't add up to the committed digest, and nothing says which is wrong."""
+    """The shards don't add up to the digest of `step`, and nothing says which is wrong.
+
+    It `is_first` if they did add up for each earlier part of the chain.
+    """
+
+    step, is_first = 0, False
 
 
 class DifferentSums(Diverged):
-    """A step's total had two results. Any host that the log names may have made the wrong one."""
+    """A total or a leaf had two results. Any host that the log names may be the wrong one."""
 
 
 def digest_of(shards: Sequence[Hashes]) -> str:
@@ -41,20 +46,32 @@ class Steps:
     """`digest` is that of `commit.step`, which for the initial state only the shards can tell.
 
     Once the next step is `decided`, its `record` lacks only the digest and what the hosts did.
+    To load `part_by_part`, `commit` begins at the chain's base, and moves on at each digest.
     """
 
     def __init__(
-        self, spec: Spec, shards: Sequence[StateShard], fleet: int, chain: tuple[Checkpoint, ...]
+        self,
+        spec: Spec,
+        shards: Sequence[StateShard],
+        fleet: int,
+        chain: tuple[Checkpoint, ...],
+        part_by_part: bool,
     ) -> None:
         self._spec, self._shards = spec, shards
         self.fleet = fleet
         self._origin = fleet, blake3(spec.encode()).digest()
-        self.commit = Commit(chain[-1].step if chain else 0, chain)
-        self.digest = chain[-1].digest if chain else ""
+        self._first_chain, self._part_by_part = chain, part_by_part or len(chain) == 1
+        self.commit = _loading(chain[:1] if part_by_part else chain)
+        self.digest = self.commit.chain[-1].digest if chain else ""
         self.is_vouched = False
         self.decided: Decided | None = None
         self.record: StepRecord | None = None
         self._decided_from: list[tuple[object, ...]] = []
+
+    @property
+    def step(self) -> int:
+        """The last that is committed."""
+        return max(self.commit.step, self._first_chain[-1].step if self._first_chain else 0)
 
     @property
     def next(self) -> OpenStep | None:
@@ -74,11 +91,17 @@ class Steps:
         """Takes every owner's hashes of the committed step, if they add up to its digest."""
         found = digest_of(shards)
         if self.digest not in ("", found):
-            raise UnvouchedState(
+            error = UnvouchedState(
                 f"The hosts' state after step {self.commit.step} has the digest {found[:16]}, but "
                 f"the log has {self.digest[:16]}. Nothing was trained on it."
             )
-        self._open_after(self.commit.step, self.commit.chain, shards)
+            error.step, error.is_first = self.commit.step, self._part_by_part
+            raise error
+        if self.commit.step < self.step:
+            self.commit = _loading(self._first_chain[: len(self.commit.chain) + 1])
+            self.digest = self.commit.chain[-1].digest
+        else:
+            self._open_after(self.commit.step, self.commit.chain, shards)
 
     def on_committed(self, chain: tuple[Checkpoint, ...], shards: Sequence[Hashes]) -> None:
         self.decided = self.record = None
@@ -125,6 +148,10 @@ class Steps:
         return OpenStep(
             TryId(step, hashes.of_value((self._origin, step, attempt, weights))), attempt, weights
         )
+
+
+def _loading(chain: tuple[Checkpoint, ...]) -> Commit:
+    return Commit(chain[-1].step if chain else 0, chain)
 
 
 def _content(summed: Summed) -> tuple[object, ...]:

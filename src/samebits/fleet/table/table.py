@@ -10,7 +10,7 @@ from samebits.fleet import messages as m
 from samebits.fleet.table.checks import Checks
 from samebits.fleet.table.deadlines import Deadlines
 from samebits.fleet.table.hosts import FleetHost, HostView
-from samebits.fleet.table.leaves import Leaves
+from samebits.fleet.table.leaves import Leaves, has_time
 from samebits.fleet.table.owners import Owners
 from samebits.fleet.table.saves import Saves, WholeSave
 from samebits.fleet.table.status import Status
@@ -52,6 +52,7 @@ class FleetTable:
         watchdog: float,
         now: float,
         has_checks: bool = False,
+        part_by_part: bool = False,
     ) -> None:
         self._leader = leader
         self.checks = Checks(leader, has_checks)
@@ -63,7 +64,7 @@ class FleetTable:
         self._hosts: dict[str, HostView] = {}
         self._owners = Owners([shard.size for shard in self._shards], self._next_serial)
         self._leaves = Leaves(patience, self._next_serial)
-        self._steps = Steps(spec, self._shards, fleet, chain)
+        self._steps = Steps(spec, self._shards, fleet, chain, part_by_part)
         self._status = Status(spec, self._shards, generation, self._owners, self._steps)
         self._saves = Saves(len(self._shards), generation)
         self._deadlines = Deadlines(leader, patience, watchdog)
@@ -74,12 +75,13 @@ class FleetTable:
         self._concluded = m.Serial()
         self._may_even_out = False
         self._to_drop: dict[str, str] = {}
+        self.owing: set[str] = set()  # the hosts that have work to do on a shard
         self._step_began = now
 
     @property
     def step(self) -> int:
         """The last that is committed."""
-        return self._steps.commit.step
+        return self._steps.step
 
     @property
     def is_ready(self) -> bool:
@@ -122,6 +124,7 @@ class FleetTable:
             self._roll_call_until = None
         self._place_shards()
         self._note_leaves(now)
+        self.failure = self.failure or self._leaves.difference
         try:
             if not self.failure:
                 self._advance_the_step(now)
@@ -131,6 +134,7 @@ class FleetTable:
         self._leaves.give_out(self._hosts.values(), self.until, now)
         self._leaves.give_spares(self._hosts.values(), self.until, now)
         work = self._status.work_by_host(self._saves.wanted())
+        self.owing = work.owing
         self._to_drop = self._deadlines.to_drop(self._hosts, self._owners.loads(), work, now)
         self._publish()
 
@@ -155,7 +159,7 @@ class FleetTable:
     def take_whole_step(self, names: Sequence[str], now: float) -> WholeStep | None:
         """The next step, once. Its record has the rows and seconds of these hosts, in order."""
         record, decided = self._steps.record, self._steps.decided
-        if self._committing or not (self._whole and record and decided):
+        if self.failure or self._committing or not (self._whole and record and decided):
             return None
         if not self.checks.allow_a_commit(self._hosts):
             return None
@@ -193,13 +197,18 @@ class FleetTable:
         self._saves.end(step)
         self._steps.commit = replace(self._steps.commit, chain=chain)
 
-    def released(self) -> list[str]:
-        """The leavers that have handed over their shards, and whose leaves have arrived."""
+    def released(self, now: float) -> list[str]:
+        """The leavers that have handed over their shards and leaves, and have no time for more."""
         needed = {name for owner in self._owners.of for name in (owner.host, owner.donor)}
-        leavers = (name for name, view in self._hosts.items() if view.host.is_leaving)
+        leavers = (name for name, view in self._hosts.items() if not has_time(view, now))
         if self._roll_call_until is not None:
             return []
         return [name for name in leavers if not (name in needed or self._leaves.is_awaited(name))]
+
+    def seconds_of_passes(self) -> float:
+        """For the next step, if the hosts shared its leaves evenly."""
+        rounds = self._spec.leaves(self.step + 1) / max(len(self._hosts), 1)
+        return max(rounds, 1) * self._leaves.usual_seconds
 
     def to_drop(self) -> dict[str, str]:
         """The hosts that hold up the job, and why. The caller knows which it can spare."""

@@ -248,3 +248,81 @@ def test_a_flapping_host_is_left_out_and_the_fleet_keeps_most_of_its_speed(role)
     world.run(80)
     assert "kept falling silent" in notices(bad) and restarted(world) <= {bad.name}
     assert world.promises.step - first > 0.4 * rate * (world.now - began)
+
+
+@roles
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_leaver_with_no_stated_time_hands_over_and_then_works_for_two_steps(role, is_killed):
+    world = training(2)
+    for each in world.hosts:
+        each.ranks.toy.leaf_seconds = 8.0
+    go_on(world, 10, seconds=300)
+    host, began = pick(world, role), world.now
+    ranks, passes = host.ranks, len(host.ranks.passes)
+    host.terminate()
+    assert world.run(3, lambda: not ranks.toy.owned)
+    if is_killed:
+        assert world.run(15, lambda: len(ranks.passes) > passes)
+        acquired = len(world.acquisitions)
+        host.destroy()
+        go_on(world, 2, seconds=60)
+        assert all(donor for *_, donor in world.acquisitions[acquired:]), "nothing is rebuilt"
+    else:
+        assert world.run(32, lambda: host.result) and host.result.reason == "stopped"
+        assert len(ranks.passes) > passes and world.now - began > 16
+    assert set(fleets(world)) == {1} and not restarted(world)
+
+
+def test_leavers_that_fall_silent_are_not_taken_for_a_larger_side():
+    world = training(5, notice=60.0)
+    for host in (leavers := members(world)[:3]):
+        host.terminate()
+    world.run(3)
+    for host in leavers:
+        host.destroy()
+    go_on(world, 12)
+    assert fleets(world) == [1]
+
+
+def test_hosts_that_stay_keep_their_processes_though_leavers_make_them_too_few():
+    world = training(3, min_hosts=3)
+    (leaver := an_owner(world)).terminate()
+    assert world.run(TIMEOUT, lambda: leaver.result)
+    Host(world, joining=True)
+    go_on(world, 3, seconds=3 * TIMEOUT)
+    assert set(fleets(world)) == {1} and not restarted(world)
+
+
+@roles
+def test_a_hung_host_that_the_job_cannot_spare_starts_again_alone(role):
+    world = training(3, min_hosts=3, watchdog=10.0)
+    schedules.hang_rank(world, host := pick(world, role))
+    go_on(world, 3, seconds=60)
+    assert set(fleets(world)) == {1} and restarted(world) == {host.name}
+
+
+def test_a_host_hears_of_each_term_of_quarantine_once():
+    world = training(3)
+    joiner = Host(world, joining=True)
+    world.fleet_planner.too_small.add(joiner.name)
+    for _ in range(2):
+        go_on(world, 6)
+        (leader := world.leader).kill()
+        Host(world, joining=True)
+    go_on(world, 6)
+    assert leader is not joiner and notices(joiner).count("is left out") == 1
+
+
+@pytest.mark.parametrize("is_slow_for_all", [False, True])
+def test_a_leader_with_slow_commits_steps_down_unless_all_hosts_are_as_slow(is_slow_for_all):
+    def slow_down(host, perform):
+        host._perform = lambda request: world.after(1.0, perform, request)
+
+    world = training(timeout=8.0)
+    leader = world.leader
+    for host in world.hosts if is_slow_for_all else [leader]:
+        slow_down(host, host._perform)
+    world.run(40)
+    assert (world.leader is leader) == is_slow_for_all and restarted(world) <= {leader.name}
+    assert fleets(world) == [1] * (2 - is_slow_for_all)
+    assert is_slow_for_all or go_on(world, 10) < 10

@@ -16,6 +16,7 @@ from samebits.history.rewind import rewind
 from samebits.results.spot_checks import Difference, Kind, Result
 from samebits.store.checkpoints.chains import STEPS_A_FULL_SAVE
 from samebits.store.log.entries import Redone, Saved, SelfTestFailed, Steps
+from samebits.trust.unproven import unproven_steps
 from tests.cluster.protocol.fleet.scenes import (
     a_fleet,
     an_owner,
@@ -25,7 +26,7 @@ from tests.cluster.protocol.fleet.scenes import (
     state_of,
     training,
 )
-from tests.cluster.simulation import schedules
+from tests.cluster.simulation import fleet_hosts, schedules
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.commands import command
 from tests.cluster.simulation.scenes import TIMEOUT, errors, members, names
@@ -284,6 +285,51 @@ def test_a_joiner_that_fails_its_self_test_is_logged_and_ends_alone():
     (entry,) = (each for each in world.promises.entries if isinstance(each, SelfTestFailed))
     assert entry.failed.host.name == joiner.name
     assert [host for host in world.hosts if host.result] == [joiner]
+    assert (fleets(world), restarted(world)) == ([1], set())
+    assert state_of(world).rechecks.doubted == {joiner.address}
+    assert not unproven_steps(state_of(world))
+
+
+def test_a_joiner_that_fails_its_self_test_on_a_machine_that_has_worked_is_barred():
+    world = training()
+    (first := an_owner(world)).kill()
+    go_on(world, 3)
+    joiner = Host(world, joining=True, address=first.address)
+    joiner.illness = "load", "error", WrongAnswer("A known answer is wrong.")
+    world.wrong[joiner.address], joiner.excused = None, True
+    assert world.run(30, lambda: world.promises.barred)
+    assert world.promises.barred == {joiner.address} and not state_of(world).live
+
+
+@pytest.mark.parametrize("until", [None, 8])
+@pytest.mark.parametrize("min_hosts", [1, 3])
+def test_a_leader_that_is_lost_in_the_last_full_save_leaves_it_to_the_next(until, min_hosts):
+    world = a_fleet((until and 20) or 8, min_hosts=min_hosts)
+    world.launch(4, until=until)
+    assert world.run(30, lambda: 7 in world.promises.reached)
+    world.write_seconds = 2.0
+    assert world.run(30, lambda: 8 in world.promises.reached)
+    world.leader.kill()
+    world.finish(30)
+    assert saves(world, True)[-1] == 8 and not state_of(world).latest.is_increment
+    assert fleets(world) == [1, 1]
+
+
+def test_a_chain_that_misses_its_digest_goes_back_to_before_the_first_part_that_does(monkeypatch):
+    def read_part(store, part, blocks, real=fleet_hosts.read_part):
+        return {id: x ^ (part == wrong) for id, x in real(store, part, blocks).items()}
+
+    world = training(checkpoint=Checkpoints(seconds=1e6, keep_every=0))
+    wrong = world.promises.kept[-1]
+    go_on(world, 6)
+    for host in world.hosts:
+        host.kill()
+    world.promises.damaged.add(wrong)
+    monkeypatch.setattr(fleet_hosts, "read_part", read_part)
+    world.launch(3, joining=True)
+    go_on(world, 3, seconds=60)
+    loads = [each.checkpoint.step for each in world.promises.generations[1:]]
+    assert loads == [*3 * [wrong.step + 6], wrong.step - 1]
 
 
 def test_a_difference_voids_the_steps_of_a_joiner_and_bars_it():

@@ -13,15 +13,19 @@ from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.fleet.members import Change, FleetMembers, Stay
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
-from samebits.cluster.protocol.membership import Membership
+from samebits.cluster.protocol.membership import Member, Membership
 from samebits.cluster.protocol.placement import has_judges
 from samebits.cluster.protocol.plans import Peer
 from samebits.cluster.protocol.requests import ChooseLayout
 from samebits.cluster.protocol.stalls import Stalls
-from samebits.fleet.messages import Member
+from samebits.fleet import messages as fleet
 from samebits.fleet.shape import Shape
 from samebits.fleet.table.hosts import FleetHost
 from samebits.store.log.entries import RunState
+from samebits.trust.authors import steps_of
+
+GRACE_STEPS = 2
+LONGEST_NOTICE = 110.0  # seconds. AWS gives two minutes, and the other clouds less.
 
 
 class Changes:
@@ -38,6 +42,7 @@ class Changes:
         self._context, self._membership, self._policy = context, membership, policy
         self._members, self._tracker = members, tracker
         self.troubles: dict[str, m.Trouble] = {}
+        self.failed_idle: dict[str, m.Pong] = {}  # until the log has their self-tests
         self.last_loss = ""
         self.lacks_joiners = False  # whether the job needs a host that it can't take in
         self._own_host_is_unfit = False
@@ -69,11 +74,11 @@ class Changes:
             peer, leaves_at = stay.peer, math.inf
             member = self._membership.members.get(name)
             if member and member.pong.leaving and hands_over:
-                leaves_at = member.deadline if works_through_notice(member.pong) else 0.0
+                leaves_at = self._works_until(member)
             address = f"{peer.address.rpartition(':')[0]}:{peer.ports[0]}"
             cores = stay.ranks * stay.threads
             hosts.append(
-                FleetHost(Member(name, address, peer.key, peer.hostname), cores, leaves_at)
+                FleetHost(fleet.Member(name, address, peer.key, peer.hostname), cores, leaves_at)
             )
         self._tracker.table.set_members(hosts, self._context.now)
         self._tracker.workers = list(self._members.working)
@@ -87,7 +92,7 @@ class Changes:
             elif not (pong := members.fresh_pong(name)):
                 continue
             elif pong.trouble and pong.trouble.generation == self._tracker.plan.generation:
-                self._on_trouble(name, pong.trouble)
+                self._on_own_trouble(pong, pong.trouble)
             elif not self._tracker.in_touch(pong):
                 away[name] = f"host {name} lost touch with the leader"
         membership.losses.clear()
@@ -116,11 +121,12 @@ class Changes:
     def release(self, state: RunState) -> None:
         """Dismisses the leavers that have handed over, and the idle hosts that are done."""
         context, membership, working = self._context, self._membership, self._members.working
-        released = self._tracker.table.released()
+        released = self._tracker.table.released(context.now)
         # One that heard of the job's end could end those that were launched with it too soon.
         is_ending = self._tracker.reached >= self._tracker.plan.until
         for name, member in list(membership.members.items()):
-            is_needed = name in working and name not in released and context.now < member.deadline
+            is_in_time = context.now < self.deadline_of(member)
+            is_needed = name in working and name not in released and is_in_time
             if is_needed or name == context.name or (is_ending and not member.pong.leaving):
                 continue
             if outcome := context.setup.release(state, member.pong.until, member.pong.leaving):
@@ -136,7 +142,8 @@ class Changes:
             self._stepped_at = tracker.stepped_at
         reason = "kept falling silent and holding up training"
         flapping = dict.fromkeys(self._stalls.flapping(), reason)
-        if context.lacks_store:
+        pongs = (member.pong for member in self._membership.members.values())
+        if context.lacks_store and not any(pong.reaches_store for pong in pongs):
             self._store_back_at = context.now
         if context.now < self._store_back_at + context.timeout + tracker.longest_step:
             return []  # Every owner stands still in an outage, and must then catch up.
@@ -189,9 +196,20 @@ class Changes:
             context.ask(ChooseLayout(choice), partial(self._on_shapes, joiners))
         return []
 
-    def on_logged(self, change: Change) -> None:
+    def on_logged(self, change: Change, state: RunState) -> None:
         members, tracker = self._members, self._tracker
         members.on_logged(change)
+        tracker.strangers.difference_update(change.joiners)
+        tracker.strangers.update(
+            name
+            for name in change.joiners
+            if not steps_of(state, [change.stays[name].peer.hostname])
+        )
+        tracker.strangers -= {
+            name
+            for name in tracker.strangers & members.working.keys()
+            if not members.is_alone_on_its_machine(name)
+        }
         tracker.plan = members.plan_with(tracker.plan, members.named)
         for name in change.joiners:
             self._membership.losses.pop(name, None)
@@ -199,11 +217,35 @@ class Changes:
         self._joiners |= self._newcomers(change.joiners)
         self.tell_the_table()
 
+    def deadline_of(self, member: Member) -> float:
+        return max(member.deadline, self._works_until(member))
+
+    def _works_until(self, member: Member) -> float:
+        """A leaver gives its shards away first. To kill it after that costs only its leaf in hand.
+
+        So one that doesn't know its time takes a chance, within the grace that the guide asks for.
+        """
+        if works_through_notice(member.pong) or not member.pong.leaving:
+            return member.deadline
+        if member.pong.interrupted:
+            return 0.0
+        noticed_at = member.deadline - self._context.setup.usable_notice
+        grace = GRACE_STEPS * self._tracker.table.seconds_of_passes()
+        return noticed_at + min(grace, LONGEST_NOTICE)
+
     def _newcomers(self, names: Collection[str]) -> set[str]:
         members = self._membership.members
         return {name for name in names if name in members and not members[name].pong.veteran}
 
-    def _on_trouble(self, name: str, trouble: m.Trouble) -> None:
+    def _on_own_trouble(self, pong: m.Pong, trouble: m.Trouble) -> None:
+        name = pong.host.name
+        if self._tracker.has_failed_idle(pong):
+            self.failed_idle[name] = pong
+            self._drop([name], f"host {name} failed its self-test", was_idle=True)
+        else:
+            self.on_trouble(name, trouble)
+
+    def on_trouble(self, name: str, trouble: m.Trouble) -> None:
         if trouble.kind == "link":  # Only a host's own processes have such links.
             trouble = replace(trouble, kind="crashed")
         if not self.troubles:
@@ -213,9 +255,9 @@ class Changes:
             self._joiners.discard(name)
         self._drop([name], cause="")
 
-    def _drop(self, names: Collection[str], cause: str) -> None:
+    def _drop(self, names: Collection[str], cause: str, was_idle: bool = False) -> None:
         for name in names:
-            self._members.drop(name, self._tracker.reached)
+            self._members.drop(name, self._tracker.reached, was_idle)
             self._tracker.forget(name)
         if cause:
             self._members.note(cause)
@@ -233,7 +275,8 @@ class Changes:
         if self._awaits_own_host() and not self.needs_another_leader():
             names += {self._context.name}.intersection(idle).difference(names)
         pongs = (members[name].pong for name in names if name not in self.troubles)
-        return [pong for pong in pongs if not (pong.generation or pong.spec)]
+        able = (pong for pong in pongs if not self._tracker.has_failed_idle(pong))
+        return [pong for pong in able if not (pong.generation or pong.spec)]
 
     def _needs_a_generation(self, pong: m.Pong, state: RunState) -> bool:
         """It ends earlier, or its machine has a doubt to lift or may sit on a recheck's jury."""

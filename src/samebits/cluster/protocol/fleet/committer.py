@@ -17,7 +17,7 @@ from samebits.fleet.table.saves import WholeSave
 from samebits.fleet.table.table import WholeStep
 from samebits.store.checkpoints.chains import committed_chain
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.entries import Generation, SelfTestFailed, Steps
 
 
 class FleetCommitter(BaseCommitter):
@@ -62,6 +62,9 @@ class FleetCommitter(BaseCommitter):
             return False
         elif current and members.is_due(tracker.reached):
             self._log_members(current)
+        elif test := monitor.failed_test():
+            logged = partial(monitor.on_failed_test, test)
+            self._log.propose(SelfTestFailed(test), logged, afresh=lambda: None)
         elif self._take_step():
             self.write_next()
         elif monitor.steps_down:

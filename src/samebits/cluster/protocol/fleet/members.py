@@ -18,6 +18,7 @@ from samebits.cluster.protocol.thinning import with_thinning
 from samebits.fleet.shape import Shape
 from samebits.store.log.entries import Generation, Members, Quarantined, RunState
 from samebits.trust.authors import with_authors
+from samebits.trust.faults import share_cores
 
 OPEN_STEPS = 2
 
@@ -79,9 +80,14 @@ class FleetMembers:
         pong = self._membership.members[name].pong
         return pong if pong.serial > self.working[name].begun_at_ping else None
 
-    def drop(self, name: str, step: int) -> None:
+    def is_alone_on_its_machine(self, name: str) -> bool:
+        hostnames = {each: stay.peer.hostname for each, stay in self._named.items()}
+        own = hostnames.pop(name, "")
+        return bool(own) and not any(share_cores(own, other) for other in hostnames.values())
+
+    def drop(self, name: str, step: int, was_idle: bool = False) -> None:
         """`step` is the last that is committed."""
-        self.working.pop(name).last_step = step + OPEN_STEPS
+        self.working.pop(name).last_step = step if was_idle else step + OPEN_STEPS
         if name in self._membership.members:
             self._membership.tell(name, m.Dropped())
 

@@ -5,9 +5,10 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.chain_tracker import is_overlong
 from samebits.cluster.protocol.context import Context
-from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
+from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict, summary
 from samebits.cluster.protocol.fleet.changes import Changes, works_through_notice
 from samebits.cluster.protocol.fleet.members import Change, FleetMembers
+from samebits.cluster.protocol.fleet.slow_leader import SlowLeader
 from samebits.cluster.protocol.fleet.takeover import wrong_results
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.cluster.protocol.membership import Member, Membership, some
@@ -15,10 +16,14 @@ from samebits.cluster.protocol.monitor import AMENDED
 from samebits.cluster.protocol.overdue import Overdue
 from samebits.cluster.protocol.placement import has_judges
 from samebits.cluster.protocol.plans import Orders
+from samebits.cluster.protocol.quarantine import FIRST_TERM
 from samebits.cluster.protocol.watchdog import Watchdog
-from samebits.errors import Unavailable
+from samebits.cluster.protocol.wrong_hosts import suspect_of
+from samebits.errors import Diverged, Unavailable
 from samebits.fleet.messages import Report
+from samebits.fleet.table.steps import UnvouchedState
 from samebits.store.log.entries import RunState
+from samebits.trust.self_tests import FailedTest
 
 
 class FleetMonitor:
@@ -43,6 +48,7 @@ class FleetMonitor:
         self.steps_down = ""
         self.overdue = Overdue(context, membership, tracker)
         self._watchdog = Watchdog(context, membership, tracker, self.overdue)
+        self._slow_leader = SlowLeader(context, membership, tracker)
         self._cause = f"some hosts were to train only until step {tracker.plan.until}"
         self._verdict: Verdict | None = None
         self._own_troubles: dict[str, m.Trouble] = {}
@@ -69,13 +75,27 @@ class FleetMonitor:
 
     def on_members(self, change: Change, state: RunState) -> None:
         """The log has that change, so its joiners may begin."""
-        self._changes.on_logged(change)
+        self._changes.on_logged(change, state)
         if change.is_news:
             self._membership.tell_all(m.Notice(f"The job goes on: {change.entry.cause}."))
         if change.joiners and self.running:
             turns = state.checks.turns_in_use(state.position)
             self.members.start(change.joiners, replace(self.tracker.plan_from_here, turns=turns))
             self._membership.ping(*self.heartbeat)
+
+    def failed_test(self) -> FailedTest | None:
+        """An idle joiner's, once the log has ceased to name it. So no step is trained in doubt."""
+        for name, pong in self._changes.failed_idle.items():
+            if pong.trouble and name not in self.members.named:
+                host, text = suspect_of(pong.host, (), confirmed=False), pong.trouble.failure.text
+                return FailedTest(host, self.tracker.plan.generation, 0, text, idle=True)
+        return None
+
+    def on_failed_test(self, test: FailedTest) -> None:
+        """The log has it."""
+        del self._changes.failed_idle[name := test.host.name]
+        if name in self._membership.members:
+            self._membership.dismiss(name, m.Failure(test.text, Diverged.exit_code))
 
     def on_lost_file(self, failure: m.Failure) -> bool:
         """The next generation has every file written again, after a full save.
@@ -107,12 +127,12 @@ class FleetMonitor:
             self._end_if_due(state)
         if not self.running:
             return
+        changes.tell_the_table()
         if len(changes.staying) >= self._context.setup.settings.cluster.min_hosts:
             self._go_on_with_others(state)
         else:
             self._stop_for_leavers()
         self._stop_if_due(state)
-        changes.tell_the_table()
         tracker.advance()
         if self.running:
             self._send_tables()
@@ -124,6 +144,9 @@ class FleetMonitor:
             return Verdict(self._cause, tracker.failure)
         if self._verdict:
             return self._verdict
+        if isinstance(missed := tracker.table.failure, UnvouchedState) and not missed.is_first:
+            self._policy.missed_digest = tracker.chain[-1]
+            return Verdict(summary(str(missed)))
         troubles = self._own_troubles | wrong_results(tracker.plan.fleet, self._pongs())
         if tracker.trouble:
             troubles[""] = tracker.trouble
@@ -132,7 +155,9 @@ class FleetMonitor:
         return Verdict(self._cause)
 
     def _pongs(self) -> list[m.Pong]:
-        return [member.pong for member in self._membership.members.values()]
+        """Of the hosts that may have had a part in the totals."""
+        pongs = (member.pong for member in self._membership.members.values())
+        return [pong for pong in pongs if not self.tracker.has_failed_idle(pong)]
 
     def _has_wrong_result(self) -> bool:
         tracker = self.tracker
@@ -162,7 +187,7 @@ class FleetMonitor:
         membership, changes, peers = self._membership, self._changes, self.members.peers
         here, needed = len(membership.members), self._context.setup.settings.cluster.min_hosts
         if self.tracker.stopped:
-            self._end(self._cause)
+            self._end(self._cause, keeps_the_fleet=self._awaits_others())
         elif self._has_wrong_result() or changes.lacks_joiners:
             self._end(changes.last_loss or self._cause)
         elif not (peers and has_judges(peers, state)):
@@ -170,7 +195,17 @@ class FleetMonitor:
         elif here < needed or here < len(membership.absent):  # It may have to give way.
             self._end(changes.last_loss, keeps_the_fleet=True)
         elif stall := self._watchdog.find_stall():
-            trouble, stuck = stall
+            self._on_stall(*stall)
+
+    def _on_stall(self, trouble: m.Trouble, stuck: list[str]) -> None:
+        """If all wait for some hosts, only those start again, even if none can be spared."""
+        working = self.members.working.keys()
+        waited_for = working & (self.tracker.table.owing if trouble.kind == "stuck" else stuck)
+        if waited_for and working - waited_for:
+            self.tracker.moved_at = self._context.now
+            for name in sorted(waited_for):
+                self._changes.on_trouble(name, trouble)
+        else:
             self._own_troubles = dict.fromkeys(stuck or [""], trouble)
             self._end(trouble.failure.text)
 
@@ -181,6 +216,9 @@ class FleetMonitor:
         if (is_laggard or changes.needs_another_leader()) and not self.steps_down:
             changes.tell_the_left_out([context.name])
             self.steps_down = changes.last_loss or f"the leader {context.name} was left out"
+        if self._slow_leader.should_step_down() and not self.steps_down:
+            self.steps_down = f"the leader {context.name} held up the job with slow commits"
+            context.left_out_until = context.now + FIRST_TERM * context.timeout
         if not tracker.stopping and (others := changes.take_in_joiners(state)):
             self._stop_soon(f"{some(others)} joined")
         if (me := self._membership.members.get(context.name)) and me.pong.leaving:
@@ -189,6 +227,11 @@ class FleetMonitor:
             if context.now >= (me.deadline if tracker.stopping else self._left_at + context.beat):
                 self.steps_down = f"the leader {context.name} is leaving"
 
+    def _awaits_others(self) -> bool:
+        """Whether some hosts stay, though too few. Their processes then wait with them."""
+        is_short = 0 < len(self._changes.staying) < self._context.setup.settings.cluster.min_hosts
+        return is_short and not self._has_wrong_result()
+
     def _stop_for_leavers(self) -> None:
         """Every step is saved as it is committed, so a stop only asks whether another fits."""
         tracker, now = self.tracker, self._context.now
@@ -196,10 +239,10 @@ class FleetMonitor:
             name: member for name, member in self._membership.members.items() if member.pong.leaving
         }
         cause = f"{some(list(leavers))} left"
-        deadline = min(member.deadline for member in leavers.values())
+        deadline = min(map(self._changes.deadline_of, leavers.values()))
         is_awaited = any(member.pong.interrupted for member in leavers.values())
         if not tracker.ready or (now >= deadline and not is_awaited):
-            self._end(cause)
+            self._end(cause, keeps_the_fleet=self._awaits_others())
         elif is_awaited or tracker.step_ends_at > deadline:
             self._stop_soon(cause, at_once=True)
         elif not all(works_through_notice(member.pong) for member in leavers.values()):
@@ -223,10 +266,11 @@ class FleetMonitor:
             return
         if tracker.reached >= amended_after:
             self._cause = AMENDED
-        if tracker.reached >= last and not tracker.ready:
-            self._end(self._cause)
-        elif tracker.reached >= last:
+        if tracker.reached >= last and tracker.ready:
             tracker.stop(in_full=True)
+        elif tracker.reached >= last:
+            if not (tracker.plan.saves_at_once and tracker.reached == tracker.plan.until):
+                self._end(self._cause)
         elif self._stop_after is not None and tracker.reached > self._stop_after:
             tracker.stop(in_full=is_overlong(tracker.chain) and not self._changes.staying)
 

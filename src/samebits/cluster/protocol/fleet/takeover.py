@@ -15,7 +15,8 @@ def survivors(fleet: int, pongs: Sequence[m.Pong], state: RunState) -> list[m.Po
         return []
     is_amended = len(state.amendments_through(state.saved)) != state.followed
     was_halted = any(pong.ran.generation >= fleet and not pong.ran.was_dropped for pong in pongs)
-    if is_amended or was_halted or state.self_tests.failed or wrong_results(fleet, pongs):
+    has_failed_test = any(not test.idle for test in state.self_tests.failed)
+    if is_amended or was_halted or has_failed_test or wrong_results(fleet, pongs):
         return []
     present = {host.name for host in current.hosts if host.address}
     return [pong for pong in pongs if pong.fleet == fleet and pong.host.name in present]

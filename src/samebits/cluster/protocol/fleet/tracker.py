@@ -47,7 +47,13 @@ class FleetTracker(Tracker):
     time_kept: FleetTimeKept
 
     def __init__(
-        self, context: Context, plan: GenerationPlan, history: History, spec: Spec, is_broken: bool
+        self,
+        context: Context,
+        plan: GenerationPlan,
+        history: History,
+        spec: Spec,
+        is_broken: bool,
+        part_by_part: bool,
     ) -> None:
         now, cluster = context.now, context.setup.settings.cluster
         super().__init__(plan, history, now)
@@ -64,6 +70,7 @@ class FleetTracker(Tracker):
             cluster.watchdog,
             now,
             has_checks=bool(cluster.spot_checks) and plan.layout.get("isa") != ORACLE,
+            part_by_part=part_by_part,
         )
         self.chain = plan.chain
         self.taken: WholeStep | None = None
@@ -71,6 +78,7 @@ class FleetTracker(Tracker):
         self.has_lost_a_file = is_broken  # since the last increment
         self.to_check: Checkpoint | None = None  # an increment that a stop is about to rely on
         self.computing: set[str] = set()  # the hosts that have had the weights of an open step
+        self.strangers: set[str] = set()  # joiners on new machines, until their first report
         self._saves: dict[int, _Save] = {}
         self._full_at = now
         self._muon_flops = _muon_flops_a_value(spec)
@@ -116,6 +124,10 @@ class FleetTracker(Tracker):
     def in_touch(self, pong: m.Pong) -> bool:
         return pong.generation == self.plan.generation
 
+    def has_failed_idle(self, pong: m.Pong) -> bool:
+        """Whether it failed a self-test before its machine could get a leaf, a shard or a check."""
+        return pong.host.name in self.strangers and bool(pong.trouble and pong.trouble.miscomputed)
+
     def forget(self, host: str) -> None:
         self.loaded.discard(host)
         self.computing.discard(host)
@@ -138,6 +150,7 @@ class FleetTracker(Tracker):
         self.table.on_report(host, report, now)
         self._reports[host] = report
         self.loaded.add(host)
+        self.strangers.discard(host)
         if report.ready:
             self.computing.add(host)
         unfinished = self._unfinished.setdefault(host, set())
@@ -233,7 +246,7 @@ class FleetTracker(Tracker):
         generation = self.plan.generation
         if isinstance(error, UnvouchedState):
             failure = m.Failure(str(error), Damaged.exit_code)
-            return m.Trouble(generation, "damaged", failure, self.reached - 1, shared=True)
+            return m.Trouble(generation, "damaged", failure, error.step - 1, shared=True)
         return m.Trouble(generation, "error", m.Failure.of(error), self.reached, shared=True)
 
 
