@@ -28,7 +28,7 @@ class Replicas:
 
     def run(
         self, id: TryId, _: object, leaf: int, __: int, on_frame: Any, on_result: Any, *___: object
-    ) -> None:
+    ) -> Callable[[], set[str]]:
         def go_on(burst: int) -> None:
             if self._is_abandoned or burst == BURSTS:
                 self._running = None
@@ -44,6 +44,7 @@ class Replicas:
         later: Callable[..., None] = self._loop.later
         self._running, self._is_abandoned = id, False
         later(self._seconds * FORWARD, partial(go_on, 0))
+        return set
 
     def abandon(self, id: TryId) -> None:
         self._is_abandoned |= id == self._running

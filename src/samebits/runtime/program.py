@@ -10,7 +10,7 @@ import numpy as np
 
 from samebits import text
 from samebits.arithmetic.floats import Array
-from samebits.calls.builder import UNCUT, Builder, Crossing
+from samebits.calls.builder import UNCUT, Builder, Call, Crossing
 from samebits.calls.gradients import Accumulator
 from samebits.calls.group import Group, GroupRank, Sharing
 from samebits.calls.views import View
@@ -21,6 +21,7 @@ from samebits.runtime.lowering import Lowering
 from samebits.runtime.passes import ALL, Passes, spool_attention
 from samebits.runtime.passes.scheduling import ONLY_SLOT, Slot, backward_begins, schedule
 from samebits.runtime.passes.spool_attention import ResultSpool
+from samebits.runtime.weights import ReadCounts
 from samebits.system import pages
 from samebits.tensor_parallel.barriers import unless_abandoned
 from samebits.tensor_parallel.collectives import bytes_to_a_peer
@@ -48,6 +49,7 @@ class Bound:
         arena: Array | None,
         slot: Slot = ONLY_SLOT,
         spool: ResultSpool | None = None,
+        reads: ReadCounts | None = None,
     ) -> None:
         calls, own, shared = schedule(b, slot)
         if spool:
@@ -63,6 +65,8 @@ class Bound:
         self.run = b.run
         self.run.group = group
         self.calls = [call.mapped(self._array).bind() for call in calls]
+        if reads:
+            self.calls = [*map(reads.around, self.calls, map(_weights_of, calls))]
 
     def __call__(self, calls: Iterable[Callable[[], object]] | None = None) -> list[Array]:
         """Make all the calls, or else the first of them."""
@@ -78,6 +82,11 @@ class Bound:
         if isinstance(buffer.outside, str):
             return view.on(self._outside(buffer.outside, view))
         return view.on(buffer.outside)
+
+
+def _weights_of(call: Call) -> set[str]:
+    keys = (view.buffer.root.outside for view in call.views())
+    return {key.removeprefix("weight/") for key in keys if isinstance(key, str)}
 
 
 def _make(calls: Iterable[Callable[[], object]]) -> None:
@@ -139,10 +148,12 @@ class Program:
         segment: Segment | None = None,
         slot: Slot = ONLY_SLOT,
         spool: ResultSpool | None = None,
+        reads: ReadCounts | None = None,
     ) -> None:
         lowering = _for_training(graph, rows, GroupRank.of(group), recompute, passes, segment)
         lowering.b.run.seed = seed
-        self._bound = Bound(lowering.b, group, partial(working_copy, weights), arena, slot, spool)
+        outside = partial(working_copy, weights)
+        self._bound = Bound(lowering.b, group, outside, arena, slot, spool, reads)
         self.arena_bytes, calls = self._bound.arena_bytes, self._bound.calls
         middle = indexOf((getattr(call, "func", None) for call in calls), backward_begins)
         self._forward, self._backward = calls[:middle], calls[middle:]

@@ -22,12 +22,16 @@ OLDER, LATER, SECOND_TRY = TryId(1, b"a"), TryId(2, b"a"), TryId(1, b"b")
 class Scene:
     """It stands for one replica, and for working copies whose `checks` end when a test says."""
 
-    def __init__(self):
+    def __init__(self, memory=1000):
         self.loop, self.requests, self.running, self.checks = FakeLoop(), FakeRequests(), None, []
         self.abandon = self.hold = self.aim_at = self.end_reading = Mock()
-        outbox = Outbox(self.loop, self.requests, 1000, Spool(0, 0), FakeThreads(self.loop), Mock())
+        outbox = Outbox(
+            self.loop, self.requests, memory, Spool(0, 0), FakeThreads(self.loop), Mock()
+        )
         outbox.follow((Ownership("a", Serial(1, 1)),) * SHARDS)
-        shards = [SimpleNamespace(size=1, uses=(0,))] * SHARDS
+        infos = enumerate(SimpleNamespace(name=f"w{number // 2}") for number in range(SHARDS))
+        shards = [SimpleNamespace(number=at, info=info, size=1, uses=(0,)) for at, info in infos]
+        self.read, self.hashed = set(), []
         self.passes = Passes(
             shards, self, self, outbox, Mock(), WATCHDOG, Mock(), lambda: self.loop.now
         )
@@ -37,6 +41,7 @@ class Scene:
 
     def run(self, id, attempt, leaf, copy, on_frame, on_result, *_):
         self.running = SimpleNamespace(id=id, leaf=leaf, on_frame=on_frame, on_result=on_result)
+        return lambda: self.read
 
     def ready(self):
         return 1, 2
@@ -44,7 +49,8 @@ class Scene:
     def begin_reading(self, step):
         return 0
 
-    def check(self, copy, then):
+    def check(self, copy, then, only):
+        self.hashed.append(only)
         self.checks.append(then)
 
     def claim(self, *claims, steps=(OLDER, LATER)):
@@ -81,6 +87,19 @@ def test_a_check_releases_only_the_frames_that_were_made_before_it_began():
     scene.give(range(7))
     scene.checks.pop()()
     assert scene.sent() == list(range(5))
+
+
+def test_a_small_outbox_is_emptied_by_checks_of_only_what_was_read_meanwhile():
+    scene = Scene(memory=4)
+    scene.claim((LATER, 0))
+    scene.give([9, 8, 7])
+    scene.read = {"w2"}
+    scene.checks.pop()()
+    assert scene.sent() == [9]
+    scene.checks.pop()()
+    assert scene.sent() == [8, 7]
+    scene.end()
+    assert scene.hashed == [None, {8, 7, 4, 5}, None]
 
 
 def test_a_second_try_drops_all_that_the_first_has_left():

@@ -72,11 +72,15 @@ class RankMemory(NamedTuple):
 
 
 class ReplicaMemory(NamedTuple):
-    """Of the `counters`, `NEWS` grows with each message, and `ABANDONED` is an order's number."""
+    """Of the `counters`, `NEWS` grows with each message, and `ABANDONED` is an order's number.
+
+    `reads` has each rank's counts for `ReadCounts`.
+    """
 
     ranks: list[RankMemory]
     group: GroupMemory
     counters: shared.Counters
+    reads: Array
 
 
 NEWS, ABANDONED = range(2)
@@ -111,7 +115,9 @@ class ComputeMemory:
             )
             for _ in range(tp)
         ]
-        return ReplicaMemory(ranks, GroupMemory(tp, shared.Region(room.shared)), shared.Counters(2))
+        group = GroupMemory(tp, shared.Region(room.shared))
+        reads = shared.array(tp * len(graph.parameters), np.int64).reshape(tp, -1)
+        return ReplicaMemory(ranks, group, shared.Counters(2), reads)
 
 
 def _quanta(trainable: list[ParameterInfo]) -> dict[str, Array]:

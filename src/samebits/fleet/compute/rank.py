@@ -16,6 +16,7 @@ from samebits.fleet.messages import LeafResult
 from samebits.fleet.shape import Shape
 from samebits.job import Job
 from samebits.optim import quanta
+from samebits.runtime.weights import ReadCounts
 from samebits.system import machine, pages, shared
 from samebits.system.inherited import Inherited
 from samebits.system.loop import Callback
@@ -91,6 +92,7 @@ class ComputeRank:
             self._clock,
             self._spool,
             shape.shortened,
+            ReadCounts(spec.graph.parameters, replica.reads[index]),
         )
         self._stream = Stream(spec, group, self._own.scratch, self._send)
         for space in memory.weight_spaces:

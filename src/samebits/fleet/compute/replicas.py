@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import compress
 from queue import SimpleQueue
 from typing import NamedTuple
 
@@ -13,6 +14,7 @@ from samebits.fleet.messages import LeafResult, TryId
 from samebits.fleet.transfers import Frame, Term
 from samebits.optim.quanta import Try
 from samebits.optim.state_shards import StateShard, shards_of
+from samebits.runtime.weights import read_between
 from samebits.system import processes
 from samebits.system.loop import Loop
 
@@ -34,7 +36,8 @@ class Replicas:
         self, loop: Loop, memory: ComputeMemory, fail: Callable[[BaseException], None]
     ) -> None:
         shards, self._gate = shards_of(memory.spec), _Gate()
-        self._replicas = [_Replica(loop, each, shards, self._gate) for each in memory.replicas]
+        names = [info.name for info in memory.spec.graph.parameters]
+        self._replicas = [_Replica(loop, x, shards, names, self._gate) for x in memory.replicas]
         for replica in self._replicas:
             processes.in_background(replica.serve, fail)
 
@@ -51,17 +54,19 @@ class Replicas:
         on_result: Callable[[LeafResult | None], None],
         request: object = None,
         on_observed: Callable[[list[object]], None] = lambda observed: None,
-    ) -> None:
+    ) -> Callable[[], set[str]]:
         """Gives a leaf to a free replica. The working `copy` must not change until `on_result`.
 
         That comes after a frame for each use of each shard. `request` is for each rank's
         `Observer`, and `on_observed` gets their answers just before `on_result`.
+        Returns a function that names the parameters which were read since its last call.
         """
         replica = next(each for each in self._replicas if each.leaf is None)
         self._replicas.remove(replica)  # They take turns, so that spot checks reach every rank.
         self._replicas.append(replica)
         order = Order(replica.orders + 1, id.step, attempt, leaf, copy, request)
         replica.begin(_Leaf(id, order, on_frame, on_result, on_observed))
+        return replica.newly_read
 
     def abandon(self, id: TryId) -> None:
         """That try's leaves give no more frames, and the result None once they have stopped."""
@@ -112,13 +117,23 @@ class _Replica:
     """`serve` and what it calls are for this replica's thread, and the rest for the loop's."""
 
     def __init__(
-        self, loop: Loop, memory: ReplicaMemory, shards: Sequence[StateShard], gate: _Gate
+        self,
+        loop: Loop,
+        memory: ReplicaMemory,
+        shards: Sequence[StateShard],
+        names: Sequence[str],
+        gate: _Gate,
     ) -> None:
         self._loop, self._memory, self._shards, self._gate = loop, memory, shards, gate
         self._terms = sum(len(shard.uses) for shard in shards)
         self.leaves = SimpleQueue[_Leaf | None]()
         self.leaf: _Leaf | None = None
         self.orders = 0
+        self._names, self._reads = names, memory.reads.copy()
+
+    def newly_read(self) -> set[str]:
+        before, self._reads = self._reads, self._memory.reads.copy()
+        return set(compress(self._names, read_between(before, self._reads)))
 
     def begin(self, leaf: _Leaf) -> None:
         self.leaf, self.orders = leaf, leaf.order.number

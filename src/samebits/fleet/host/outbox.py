@@ -77,6 +77,11 @@ class Outbox:
         self._is_writing = False
 
     @property
+    def is_spilling(self) -> bool:
+        """Whether frames are going to the disk."""
+        return self._bytes > self._writes_above
+
+    @property
     def is_short(self) -> bool:
         """Whether the disk doesn't keep up."""
         return self._bytes > self._memory_bytes - self._headroom / 2
@@ -229,7 +234,7 @@ class Outbox:
         while self.is_short and (spare := self._next_to_leave(delivered=True)):
             self._give_up(spare)
         self._clear_the_disk(0)
-        if self._is_writing or self._bytes <= self._writes_above:
+        if self._is_writing or not self.is_spilling:
             return
         frames = self._next_to_leave(delivered=True) or self._next_to_leave(delivered=False)
         batch, nbytes = [], 0

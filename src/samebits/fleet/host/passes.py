@@ -2,6 +2,7 @@
 
 A flipped bit in a working copy would spoil frames, and nothing can take a frame out of a total.
 So frames and results wait until the copy that they read has been hashed again.
+A leaf's first and last checks hash all of it, and any between only what was read meanwhile.
 """
 
 import time
@@ -33,6 +34,8 @@ class _Pass:
     began: float = 0.0
     closed_at: float | None = None  # when its try closed
     unchecked: int = 0  # values, in frames that no check has begun for
+    checked: int = 0  # frames, for which one has
+    newly_read: Callable[[], set[str]] = set
     is_checking: bool = False
     ended: LeafResult | None = None
     result: LeafResult | None = None  # once that is checked
@@ -128,7 +131,7 @@ class Passes:
         each.copy, each.began, id = copy, self._clock(), each.parcel.id
         on_frame, on_result = partial(self._on_frame, each), partial(self._on_result, each)
         attempt, checks = self._open[id].attempt, self._checks
-        self._replicas.run(
+        each.newly_read = self._replicas.run(
             id, attempt, each.leaf, copy, on_frame, on_result, checks.request(), checks.on_observed
         )
 
@@ -157,14 +160,20 @@ class Passes:
         if each.is_checking or each.parcel.is_discarded or not each.unchecked:
             return
         is_awaited = each.parcel.id == next(iter(self._open))
-        if self._outbox.is_short or (is_awaited and each.unchecked > CHECKED_AFTER * self._values):
+        if self._outbox.is_spilling or (
+            is_awaited and each.unchecked > CHECKED_AFTER * self._values
+        ):
             self._check(each)
 
     def _check(self, each: _Pass) -> None:
         """It vouches for what was read before it began."""
         assert each.copy is not None
         frames, result = len(each.parcel.frames), each.ended
-        each.unchecked, each.is_checking = 0, True
+        read, only = each.newly_read(), None
+        if each.checked and not result:  # A frame was rounded with its own shard's quanta too.
+            only = {kept.frame.shard for kept in each.parcel.frames[each.checked :]}
+            only.update(shard.number for shard in self._shards if shard.info.name in read)
+        each.unchecked, each.checked, each.is_checking = 0, frames, True
 
         def on_checked() -> None:
             each.is_checking = False
@@ -175,4 +184,4 @@ class Passes:
             elif each in self._running:
                 self._check_if_due(each)
 
-        self._copies.check(each.copy, on_checked)
+        self._copies.check(each.copy, on_checked, only)

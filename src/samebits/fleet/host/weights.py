@@ -6,7 +6,7 @@ waits in the spool, and is applied or undone between leaves. Every version's has
 
 import random
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -121,12 +121,12 @@ class WorkingCopies:
         if not use.readers and use.behind:
             self._advance_all()
 
-    def check(self, copy: int, then: Callback) -> None:
-        """Hashes a copy that is being read. A flip raises `Diverged` in the loop."""
+    def check(self, copy: int, then: Callback, only: Collection[int] | None = None) -> None:
+        """Hashes a copy that is being read, or `only` some shards. A flip raises in the loop."""
         self._uses[copy].readers += 1
         batches: list[list[_Shard]] = [[]]
         nbytes = 0
-        for shard in self._shards:
+        for shard in self._shards if only is None else (self._shards[each] for each in only):
             if nbytes > _CHECK_BYTES:
                 batches.append([])
                 nbytes = 0

@@ -17,6 +17,7 @@ from samebits.runtime.padding import MOST_SHORTENED, Extents, shortest_covering
 from samebits.runtime.passes.scheduling import Slot
 from samebits.runtime.passes.spool_attention import ResultSpool
 from samebits.runtime.program import Program, private_arena
+from samebits.runtime.weights import ReadCounts
 from samebits.spec import Spec
 from samebits.system import shared
 from samebits.system.stopwatch import Stopwatch
@@ -57,8 +58,9 @@ class Programs:
         clock: Stopwatch,
         spool: ResultSpool | None = None,
         most_shortened: int = MOST_SHORTENED,
+        reads: ReadCounts | None = None,
     ) -> None:
-        self._most_shortened = most_shortened
+        self._most_shortened, self._reads = most_shortened, reads
         self._spec, self._stage, self._group, self._copies = spec, stage, group, copies
         self._steals, self._clock, self._spool = steals, clock, spool
         self.arena = shared_arena if steals else private_arena(len(shared_arena))
@@ -124,6 +126,7 @@ class Programs:
                 segment=None if extent else stage.segment,
                 slot=Slot(slot, stage.slots),
                 spool=self._spool,
+                reads=self._reads,
             )
         # A model may have no products.
         self.share_computed[program] = (graph.flops + 1) / (spec.graph.flops + 1)
