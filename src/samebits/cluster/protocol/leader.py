@@ -37,6 +37,7 @@ from samebits.results.times import Times
 from samebits.store.checkpoints.spares import has_lost_all
 from samebits.store.log import entries as log
 
+REST_A_HOST = 0.001  # seconds between looks at a large fleet, each of which may send all a roster
 QUICK_RETRIES = 3  # generations in a row that may commit nothing before each waits a beat
 
 
@@ -169,7 +170,11 @@ class Leader:
         seen = progress, len(self.membership.members), self.holding_off
         if seen == self._scanned and now < self._scan_at:
             return True
-        self._scanned, self._scan_at = seen, now + self._context.beat / 10
+        beat, hosts = self._context.beat, len(self.membership.members) * self.has_fleet
+        self._scanned, self._scan_at = (
+            seen,
+            now + min(max(beat / 10, REST_A_HOST * hosts), beat / 2),
+        )
         return False
 
     def _on_pong(self, name: str, pong: m.Pong) -> None:
