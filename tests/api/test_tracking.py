@@ -241,3 +241,24 @@ def test_refusals(tmp_path, monkeypatch):
     monkeypatch.setitem(sys.modules, "tensorboardX.proto", None)
     with pytest.raises(Refused, match=r"samebits\[tensorboard\]"):
         TensorBoard(tmp_path)
+
+
+@pytest.mark.slow
+def test_the_log_fills_a_folder_with_each_steps_own_time_and_again_after_a_rewind(tmp_path):
+    run, board, job = tmp_path / "run", tmp_path / "board", jobs.small_job()
+
+    def filled():
+        assert jobs.samebits("log", run, "--tensorboard", board).returncode == 0
+        steps = samebits.committed_steps(run, timed=True)
+        assert curves(board)["train/loss"] == [(x.step, pytest.approx(x.loss)) for x in steps]
+        return steps
+
+    for until in 4, 9:
+        samebits.train_reference(job, run, until=until)
+    steps = filled()
+    times = {event.step: event.wall_time for event in events(board) if event.summary.value}
+    assert times == {each.step: each.time for each in steps} and times[4] < times[5]
+    samebits.rewind(run, 4)
+    assert len(filled()) == 4
+    refused = jobs.samebits("log", run, "--tensorboard", jobs.TINY / "board")
+    assert refused.returncode == 2 and "Can't write scalars" in refused.stderr

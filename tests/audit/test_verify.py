@@ -27,7 +27,8 @@ def test_log_prints_each_step_once_as_json(run, config):
     lines = [json.loads(line) for line in command("log", run, "--json").stdout.splitlines()]
     assert [line["step"] for line in lines] == list(range(1, 15))
     assert {"step", "loss", "grad_norm", "tokens", "seconds", "digest"} <= lines[0].keys()
-    assert lines == json.loads(msgspec.json.encode(samebits.committed_steps(run)))
+    assert lines == json.loads(msgspec.json.encode(samebits.committed_steps(run, timed=True)))
+    assert lines[0]["time"] < lines[-1]["time"] <= samebits.status(run).updated
     assert lines[-1]["digest"][:16] in command("log", run).stdout.splitlines()[-1]
     assert '"type":"rewound"' in command("log", run, "--entries").stdout
 

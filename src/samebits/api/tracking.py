@@ -119,7 +119,7 @@ class TensorBoard:
                 else:
                     if self._call and self._call.run and not self._files.goes_on_to(first.step):
                         self._drop_given_up(self._call.run, first.step)
-                    self._files.add(first.step, first.scalars())
+                    self._files.add(first.step, first.scalars(), first.time or None)
                 self._pending.popleft()
             self._files.put_back()
 
@@ -164,7 +164,7 @@ class _EventFiles:
         self.is_current = False  # The next step is, as a new call of `train` has read the log anew.
         self._lifted: dict[int, bytes] = {}  # later steps, taken away while a gap is filled
 
-    def add(self, step: int, scalars: Scalars) -> None:
+    def add(self, step: int, scalars: Scalars, when: float | None = None) -> None:
         """With no `scalars`, this only drops what is shown from `step` on."""
         whole, summary = self._catch_up(), self._encode(scalars).SerializeToString()
         # A step that is redone takes another time, so an equal one is another host's copy.
@@ -174,7 +174,7 @@ class _EventFiles:
                     self._lifted |= {at: each for at, each in self._shown.items() if at > step}
             else:
                 self._lifted = {}
-            self._add(step, scalars, whole)
+            self._add(step, scalars, whole, when)
         self._own = (step, summary) if scalars else None
         self.is_current = False
 
@@ -220,11 +220,11 @@ class _EventFiles:
         in_line = not self._shown or self._shown.get(self._own[0]) == self._own[1]
         return not in_line or (bool(summary) and step in self._shown)
 
-    def _add(self, step: int, scalars: Scalars, whole: bool) -> None:
+    def _add(self, step: int, scalars: Scalars, whole: bool, when: float | None = None) -> None:
         summary = self._encode(scalars)
         events = [*self._restart(step, scalars)] if step <= self._last_step() else []
         if scalars:
-            events.append(self._event(wall_time=time.time(), step=step, summary=summary))
+            events.append(self._event(wall_time=when or time.time(), step=step, summary=summary))
         if whole:
             with suppress(PermissionError):  # It is another user's file.
                 self._append(self._last, events)

@@ -102,7 +102,7 @@ def _audits(facts: Report) -> _Html:
     if audits.receipts:
         heads = ("Receipt", "Result", "Steps that matched", "Processors", "Head")
         table = _table(map(_receipt_row, audits.receipts), heads, "receipts")
-        note = "A receipt is not signed: it is as good as the word of whoever gave it to you."
+        note = "A receipt is as good as the word of its signer, or else of whoever gave it to you."
     else:
         table, note = _Html(), "No receipt was given. samebits replay --json prints one."
     return _tag(
@@ -182,8 +182,9 @@ def _receipt_row(checked: Checked) -> Sequence[object]:
     if receipt.seed is not None:
         steps += f"\n{receipt.sample} of {receipt.stretches} stretches, by the seed {receipt.seed}"
     tool = f"samebits {receipt.samebits}" + ", plain interpreter" * receipt.plain
+    signed = f"signed by {receipt.signer}" if receipt.signer else "not signed"
     return (
-        f"{checked.name}\n{text.moment(receipt.time)}",
+        f"{checked.name}\n{text.moment(receipt.time)}\n{signed}",
         _tag("div", _tag("span", result, kind=f"badge {kind}"), _tag("p", detail, kind="quiet")),
         steps,
         "\n".join((*receipt.processors, tool)),

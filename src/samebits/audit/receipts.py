@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from samebits.audit.inputs import Difference
+from samebits.audit.signatures import require_intact
 from samebits.data.downloads import on_disk
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
@@ -34,6 +35,7 @@ class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
 
     `steps` matched, and `equal` counts them, those between a checkpoint and `first` included.
     With a `seed`, they are a `sample` of the range's `stretches`. `time` is a Unix time.
+    `signer` is the public key that made the `signature`.
     """
 
     run: str
@@ -54,6 +56,8 @@ class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
     time: Number
     followed_skips: tuple[Number, ...] = ()  # see `audit.old_skips`
     undecided: tuple[Number, ...] = ()  # steps that were equal on only one half of the cores
+    signer: str | None = None
+    signature: str | None = None
 
     def __post_init__(self) -> None:
         if self.ok != (self.result == "equal") or self.time >= 2**37:
@@ -105,13 +109,21 @@ def in_words(steps: Sequence[StepRange], most: int = 40) -> str:
     return ", ".join(words) or "none"
 
 
-def read_receipt(path: str | PathLike[str]) -> Replay:
+def read_receipt(name: str, given: Replay | str | PathLike[str]) -> Replay:
+    """Any signature has been checked."""
+    text = (
+        msgspec.json.encode(given)
+        if isinstance(given, Replay)
+        else read_text(on_disk(given), MOST_MIB)
+    )
     try:
-        return msgspec.json.decode(read_text(on_disk(path), MOST_MIB), type=Replay)
+        receipt, as_written = msgspec.json.decode(text, type=Replay), msgspec.json.decode(text)
     except (msgspec.DecodeError, RecursionError) as error:
         raise Refused(
-            printable(f"{path} is not a receipt: {error}. `samebits replay RUN --json` prints one.")
+            printable(f"{name} is not a receipt: {error}. `samebits replay RUN --json` prints one.")
         ) from None
+    require_intact(name, as_written)
+    return receipt
 
 
 def check(

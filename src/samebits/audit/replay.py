@@ -6,6 +6,8 @@ from functools import partial
 from os import PathLike
 from typing import Any
 
+import msgspec
+
 import samebits
 from samebits import config
 from samebits import job as jobs
@@ -16,6 +18,7 @@ from samebits.audit.inputs import Difference, Inputs, Mismatch
 from samebits.audit.receipts import Replay, spans
 from samebits.audit.recomputing import Recomputer, eras_on_the_way
 from samebits.audit.scratch import Request, agree_on_head
+from samebits.audit.signatures import private_key, signed
 from samebits.audit.status import Run
 from samebits.audit.stretches import (
     Stretch,
@@ -55,6 +58,7 @@ def replay(
     min_hosts: int | None = None,
     address: str | None = None,
     plain: bool = False,
+    sign: str | PathLike[str] | None = None,
     job: jobs.Job | str | PathLike[str] | None = None,
     data: Any = None,
     overrides: config.Overrides = (),
@@ -70,7 +74,7 @@ def replay(
     Steps before a fork are replayed in its parent; `parents` are their places if they have moved,
     nearest first. `on_step` gets each step that matched. `overrides` may set `layout.*` too.
     With `plain`, this process computes the steps with the plain interpreter, which shares no
-    lowering with the run.
+    lowering with the run. `sign` is the file of a private key, which signs the result.
 
     `sample` is how many stretches between kept checkpoints to draw, by `seed`. `hosts` spreads the
     ranks over agents on this machine, as in `train`. Machines that make the same call with one
@@ -78,6 +82,7 @@ def replay(
     """
     seed = None if seed is None else printable(str(seed))
     _require_sample(sample, seed)
+    key = None if sign is None else private_key(sign)
     computers = Computers(
         overrides, ranks, tp, threads, hosts, scratch, min_hosts, address, on_event, plain
     )
@@ -141,7 +146,7 @@ def replay(
         difference = Difference("data", difference.step, str(other_rows[0]))
     for step in computers.undecided:
         equal.pop(step, None)
-    return Replay(
+    receipt = Replay(
         run=log.store.url,
         head=log.head,
         spec=spec,
@@ -161,6 +166,7 @@ def replay(
         followed_skips=tuple(step for step in sorted(equal) if was_followed(equal[step])),
         undecided=tuple(sorted(computers.undecided)),
     )
+    return msgspec.convert(signed(msgspec.to_builtins(receipt), key), Replay) if key else receipt
 
 
 def _inputs(

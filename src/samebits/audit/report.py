@@ -9,6 +9,7 @@ import msgspec
 from samebits.audit.facts import Report, gather
 from samebits.audit.page import render
 from samebits.audit.receipts import Replay, read_receipt
+from samebits.audit.signatures import signers_in
 from samebits.audit.status import Run
 from samebits.data.bucket import File, opened
 from samebits.data.outputs import destination, whole_output
@@ -25,6 +26,7 @@ def report(
     *,
     head: str | None = None,
     receipts: Sequence[Replay | str | PathLike[str]] = (),
+    signers: str | PathLike[str] | None = None,
     overwrite: bool = False,
     checkpoints: bool = False,
     parents: Sequence[Run] = (),
@@ -33,7 +35,8 @@ def report(
 
     They replace an earlier report, but any other file only with `overwrite`. `receipts` are
     results of `replay`, or files that `replay --json` printed. With `checkpoints`, it also reads
-    every byte of them, as `verify` does. `parents` are as there.
+    every byte of them, as `verify` does. `parents` are as there. `signers` is a file of public
+    keys, one of which must have signed each receipt.
     """
     page = None if out is None else destination(out)
     if page and page.suffix not in (".html", ".htm"):
@@ -43,12 +46,15 @@ def report(
         _require_replaceable(page.with_suffix(".json"), _JSON_MARK)
     if isinstance(receipts, str | PathLike | Replay):
         raise Refused("`receipts` is a list. Put a single one in brackets.")
-    named = [
-        (f"receipt {number}", each)
-        if isinstance(each, Replay)
-        else (printable(fspath(each)), read_receipt(each))
-        for number, each in enumerate(receipts, 1)
-    ]
+    if signers is not None and not receipts:
+        raise Refused("--signers checks receipts, and none was given.")
+    trusted, named = None if signers is None else signers_in(signers), []
+    for number, each in enumerate(receipts, 1):
+        name = f"receipt {number}" if isinstance(each, Replay) else printable(fspath(each))
+        receipt = read_receipt(name, each)
+        if trusted is not None and receipt.signer not in trusted:
+            raise Refused(f"{name} is not signed by a key in {signers}.")
+        named.append((name, receipt))
     facts = gather(run, head, named, checkpoints, parents)
     if page:
         with whole_output(page) as output:

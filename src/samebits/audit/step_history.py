@@ -1,8 +1,11 @@
 """A run's committed steps: all of them, the latest, or each as it comes."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import takewhile
+
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from samebits.audit.activity import condition_of, has_finished
 from samebits.audit.status import Run
@@ -12,7 +15,7 @@ from samebits.results.record import StepRecord
 from samebits.store import open_store
 from samebits.store.log.entries import Amended, Remark, Retired, Rewound, Steps
 from samebits.store.log.lease import read_lease
-from samebits.store.log.records import election_slots
+from samebits.store.log.records import Record, election_slots
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import open_settled, refresh_settled
 from samebits.store.log.steps import committed
@@ -21,16 +24,24 @@ _POLL_SECONDS = 0.5
 
 
 def committed_steps(
-    run: Run, first: int | None = None, *, last: int | None = None, parents: bool = False
+    run: Run,
+    first: int | None = None,
+    *,
+    last: int | None = None,
+    parents: bool = False,
+    timed: bool = False,
 ) -> list[StepRecord]:
     """Each committed step once, in order: from step `first` on, and at most the `last` so many.
 
     A fork's steps go on from its parent's. With `parents`, those before the fork are listed too.
+    With `timed`, each has its `time`, and so no longer equals the record that `on_step` got.
     """
-    return steps_of(open_settled(open_store(run)), first, last, parents)
+    return steps_of(open_settled(open_store(run)), first, last, parents, timed)
 
 
-def steps_of(log: RunLog, first: int | None, last: int | None, parents: bool) -> list[StepRecord]:
+def steps_of(
+    log: RunLog, first: int | None, last: int | None, parents: bool, timed: bool
+) -> list[StepRecord]:
     if any(number is not None and number < 1 for number in (first, last)):
         raise Refused(f"first and last must be 1 or more, not {first} and {last}.")
     first = max(first or 1, log.state.step - last + 1 if last else 1)
@@ -40,8 +51,20 @@ def steps_of(log: RunLog, first: int | None, last: int | None, parents: bool) ->
     except NoParent as error:
         raise Refused(f"{error.problem} If it has moved, use `samebits log PARENT`.") from None
     for stretch in stretches:
-        steps += (step for n, step in stretch.steps.items() if stretch.first <= n <= stretch.last)
-    return steps + [step for step in committed(log.history(first - 1)) if step.step >= first]
+        own = [step for n, step in stretch.steps.items() if stretch.first <= n <= stretch.last]
+        steps += _timed(own, stretch.log.history(stretch.first - 1)) if timed else own
+    records = list(log.history(first - 1))
+    own = [step for step in committed(records) if step.step >= first]
+    return steps + (_timed(own, records) if timed else own)
+
+
+def _timed(steps: list[StepRecord], records: Iterable[Record]) -> list[StepRecord]:
+    """A step that was redone has other seconds, so it is found as it was first recorded."""
+    times: dict[StepRecord, float] = {}
+    for record in records:
+        for step in record.entry.records or () if isinstance(record.entry, Steps | Rewound) else ():
+            times.setdefault(step, record.time)
+    return [replace(step, time=times.get(step, UNSET)) for step in steps]
 
 
 def step_record(log: RunLog, step: int) -> StepRecord | None:

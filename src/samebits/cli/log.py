@@ -1,22 +1,30 @@
 """samebits log"""
 
 import sys
+import time
 from collections.abc import Iterable
+from contextlib import ExitStack
+from pathlib import Path
 
 import click
 import msgspec
+from msgspec.structs import replace
 
+from samebits.api.tracking import TensorBoard
 from samebits.audit import step_history as history
 from samebits.cli import options
+from samebits.errors import Refused
 from samebits.results.record import StepRecord
 from samebits.store import open_store
 from samebits.store.log.entries import Amended, Rewound
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import open_settled
-from samebits.text import first_few, printable
+from samebits.text import first_few, moment, printable
 
 Item = StepRecord | Rewound | Amended
-_HEADING = f"{'step':>8} {'loss':>10} {'grad norm':>10} {'tokens':>9} {'seconds':>9}  digest"
+_HEADING = (
+    f"{'step':>8} {'loss':>10} {'grad norm':>10} {'tokens':>9} {'seconds':>9}  {'time':23}  digest"
+)
 
 
 @click.command()
@@ -27,6 +35,7 @@ _HEADING = f"{'step':>8} {'loss':>10} {'grad norm':>10} {'tokens':>9} {'seconds'
 @click.option("--parents", is_flag=True, help="Include the steps from before a fork.")
 @click.option("--json", "as_json", is_flag=True, help="One JSON object a line, with whole digests.")
 @click.option("--entries", is_flag=True, help="The log's own entries as JSON, voided ones too.")
+@options.tensorboard
 def command(
     run: str,
     last: int | None,
@@ -35,24 +44,42 @@ def command(
     parents: bool,
     as_json: bool,
     entries: bool,
+    tensorboard: Path | None,
 ) -> None:
     """List each committed step of RUN once, in order."""
-    if entries and (last or first or follow or parents):
+    if entries and (last or first or follow or parents or tensorboard):
         raise click.UsageError("--entries lists the whole log, so leave out the other options.")
     log = open_settled(open_store(run))
     if entries:
         _write(map(_json, log.history()))
         return
-    steps = history.steps_of(log, first, last, parents)
-    if as_json:
-        _write(map(_json, steps))
-    else:
-        _write([_HEADING, *map(_line, _with_amendments(steps, log))])
-    for item in history.follow(log) if follow else ():
-        if not isinstance(item, StepRecord):
-            click.echo(_line(item), err=as_json)
-        elif item.step >= (first or 1):
-            _write([_json(item) if as_json else _line(item)])
+    steps = history.steps_of(log, first, last, parents, timed=True)
+    with ExitStack() as stack:
+        board = stack.enter_context(TensorBoard(tensorboard, warn=_refuse)) if tensorboard else None
+        _chart(board, [*steps, Rewound(log.state.step)])  # The folder may show voided steps.
+        if as_json:
+            _write(map(_json, steps))
+        else:
+            _write([_HEADING, *map(_line, _with_amendments(steps, log))])
+        for item in history.follow(log) if follow else ():
+            if not isinstance(item, StepRecord):
+                click.echo(_line(item), err=as_json)
+            elif item.step >= (first or 1):
+                item = replace(item, time=round(time.time(), 3))  # within a poll of its entry's
+                _write([_json(item) if as_json else _line(item)])
+            _chart(board, [item])
+
+
+def _chart(board: TensorBoard | None, items: Iterable[Item]) -> None:
+    for item in items:
+        if board and isinstance(item, StepRecord):
+            board(item)
+        elif board and isinstance(item, Rewound):
+            board.void(item.step)
+
+
+def _refuse(problem: str) -> None:
+    raise Refused(problem)
 
 
 def _with_amendments(steps: list[StepRecord], log: RunLog) -> Iterable[Item]:
@@ -91,7 +118,8 @@ def _line(item: Item) -> str:
             note += f"  {printable(name.removeprefix('train/'))} {shown}"
     if item.saturated:
         note += f"  saturated: {printable(first_few(item.saturated, 3))}"
+    when = moment(item.time) if item.time else "-"
     return (
         f"{item.step:8} {loss:>10} {norm:>10} {item.tokens:9} {item.seconds:9.3f}  "
-        f"{printable(item.digest[:16])}{'  skipped' * item.skipped}{note}"
+        f"{when:23}  {printable(item.digest[:16])}{'  skipped' * item.skipped}{note}"
     )

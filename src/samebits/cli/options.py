@@ -30,7 +30,7 @@ DISK_FILE = _DiskPath(dir_okay=False, path_type=Path)  # such as code or a secre
 
 
 def once(name: str, **details: Any) -> Callable[[Callable[..., None]], Callable[..., None]]:
-    """An option for something to be checked. Of several, click would keep only the last."""
+    """An option that takes one value. Of several, click would keep only the last."""
 
     def only_value(context: click.Context, option: click.Parameter, values: tuple[Any, ...]) -> Any:
         if len(set(values)) > 1:
@@ -44,7 +44,7 @@ def once(name: str, **details: Any) -> Callable[[Callable[..., None]], Callable[
 
 config = click.argument("config", type=FILE)
 optional_config = click.argument("config", type=FILE, required=False)
-run = click.option(
+run = once(
     "--run", required=True, metavar="STORE", help="The run's directory, or an s3:// or az:// URL."
 )
 overrides = click.option(

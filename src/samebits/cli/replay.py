@@ -30,10 +30,13 @@ from samebits.text import count, first_few, printable
 @replay_options.computers
 @options.plain
 @click.option("--json", "as_json", is_flag=True, help="Print a receipt, which `report` can show.")
+@click.option("--sign", type=options.DISK_FILE, help="Sign that receipt with this SSH key.")
 @replay_options.inputs
 @options.parents
 def command(run: str, as_json: bool, **rest: Any) -> None:
     """Compute steps of RUN again, and compare each digest with its log."""
+    if rest["sign"] and not as_json:
+        raise click.UsageError("--sign signs the receipt that --json prints, so give both.")
     say = partial(click.echo, err=as_json)
 
     def on_step(record: StepRecord) -> None:

@@ -25,6 +25,9 @@ from samebits.text import printable
     show_default=True,
     help="The page. The JSON goes beside it.",
 )
+@options.once(
+    "--signers", type=options.FILE, help="Public keys. One must have signed each receipt."
+)
 @click.option("--overwrite", is_flag=True, help="Replace files that are not earlier reports.")
 @click.option("--checkpoints", is_flag=True, help="Verify every byte of the checkpoints too.")
 @options.head

@@ -11,7 +11,7 @@ import msgspec
 from samebits import text
 from samebits.audit.status import Period, Status, describe_layout, status
 from samebits.cli import options
-from samebits.errors import Unavailable
+from samebits.errors import SamebitsError, Unavailable
 from samebits.results.record import RATE_STEPS
 
 _LOST = {
@@ -26,20 +26,44 @@ _MOST_CHECKPOINTS = 6
 
 
 @click.command()
-@click.argument("run")
+@click.argument("runs", nargs=-1, required=True)
 @click.option("--all", "whole", is_flag=True, help="List every host, generation and checkpoint.")
-@click.option("--check", is_flag=True, help="Exit with an error if someone should look at the job.")
+@click.option("--check", is_flag=True, help="Exit with an error if someone should look at a job.")
+@click.option("--prometheus", is_flag=True, help="Print metrics in Prometheus's text format.")
 @options.as_json
-def command(run: str, whole: bool, check: bool, as_json: bool) -> None:
-    """Show what RUN's job is doing, and its progress, hosts and recoveries."""
-    found = status(run, all_generations=whole)
-    if as_json:
-        click.echo(msgspec.json.encode(found))
+def command(
+    runs: tuple[str, ...], whole: bool, check: bool, prometheus: bool, as_json: bool
+) -> None:
+    """Show what the job of each of RUNS is doing, and its progress, hosts and recoveries."""
+    if prometheus and as_json:
+        raise click.UsageError("Give only one of --prometheus and --json.")
+    if prometheus:
+        from samebits.audit.prometheus import exposition
+
+        found = {text.printable(run): _if_readable(run) for run in runs}
+        click.echo(exposition(found), nl=False)
     else:
-        for label, value in _lines(found, whole):
-            click.echo(f"{label:<12}{text.printable(value)}".replace("\n", "\n" + " " * 12))
-    if check and not found.healthy:
+        found = {run: _shown(status(run, all_generations=whole), whole, as_json) for run in runs}
+    if check and not all(each and each.healthy for each in found.values()):
         sys.exit(Unavailable.exit_code)
+
+
+def _if_readable(run: str) -> Status | None:
+    """One run's trouble must not hide the others' metrics."""
+    try:
+        return status(run)
+    except (SamebitsError, OSError) as error:
+        click.echo(f"samebits: {error}", err=True)
+        return None
+
+
+def _shown(run: Status, whole: bool, as_json: bool) -> Status:
+    if as_json:
+        click.echo(msgspec.json.encode(run))
+    else:
+        for label, value in _lines(run, whole):
+            click.echo(f"{label:<12}{text.printable(value)}".replace("\n", "\n" + " " * 12))
+    return run
 
 
 def _lines(run: Status, whole: bool) -> Iterator[tuple[str, str]]:

@@ -30,6 +30,7 @@ class StepRecord(msgspec.Struct, frozen=True):
     `times` says where the run's time has gone so far, in steps that a job's leader logged.
     `fed` is the hash of the step's stored rows. Only a run with a `Feed` has it.
     `row_hash` is the hash of the rows that it read, if a class only states their fingerprint.
+    `time` is the Unix time of the entry that committed it, for a reader who asks for `timed` steps.
     """
 
     step: int
@@ -50,6 +51,7 @@ class StepRecord(msgspec.Struct, frozen=True):
     fed: str | msgspec.UnsetType = msgspec.UNSET
     kept_rows: int | msgspec.UnsetType = msgspec.UNSET
     row_hash: str | msgspec.UnsetType = msgspec.UNSET
+    time: float | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not self.tokens and self.loss == 0:  # as release 0.1.0 logged a step without targets
