@@ -152,6 +152,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Stages on 64 real hosts](stages-on-64-hosts.md)
 - [An hour of the 2B job on a real spot fleet](an-hour-on-real-hosts.md)
 - [Leading a fleet](fleet-leader.md)
+- [What `plan` and a start say about the fleet's step](planning-a-fleet.md)
 - [Checking 0.5.0 against the earlier releases](checking-0.5.0.md)
 - [Figures that left the page of benchmarks](earlier-benchmarks.md)
 - [Freed buffers, and the room for a load](freed-buffers.md)
@@ -223,6 +224,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Token files in a bucket](data-in-a-bucket.md)
 - [Output that can't stop training](output-and-tensorboard.md)
 - [Inspecting a step, and a model that stays loaded](using-a-model.md)
+- [Metrics, steps' times, and signed receipts](watching-and-signing.md)
 - [First use](first-use.md)
 - [Finding the design from the README: a model's reading](finding-the-design.md)
 - [Can a step be read from the source alone? A test by a model](reading-test.md)

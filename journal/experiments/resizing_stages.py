@@ -12,10 +12,10 @@ import time
 from itertools import count, pairwise
 from statistics import fmean, median
 
+from samebits.api.plan import Rates, _situation
 from samebits.job import resolve
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
-from samebits.planning.plan import Rates, _situation
 
 size, gib, changes, seconds, zones = map(int, sys.argv[2:7])
 job, settings = resolve(sys.argv[1], sys.argv[7:])

@@ -4,6 +4,7 @@ from samebits import data as data
 from samebits import models as models
 from samebits import nn as nn
 from samebits.api.kernels import check_kernels as check_kernels
+from samebits.api.plan import plan as plan
 from samebits.api.reference import train_reference as train_reference
 from samebits.api.stored import stored_job as stored_job
 from samebits.api.template import init as init
@@ -61,7 +62,6 @@ from samebits.models import LoRA as LoRA
 from samebits.models import from_torch as from_torch
 from samebits.models import pretrained as pretrained
 from samebits.models.trained.naming import state_dict as state_dict
-from samebits.planning.plan import plan as plan
 from samebits.results.record import StepRecord as StepRecord
 
 __version__: str

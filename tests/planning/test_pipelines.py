@@ -4,6 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from samebits.api.plan import plan
 from samebits.config import LayoutWishes, Optimizer
 from samebits.errors import Refused
 from samebits.job import resolve
@@ -12,7 +13,6 @@ from samebits.planning.choose import choose_layout
 from samebits.planning.costs import CostModel
 from samebits.planning.moves import Earlier
 from samebits.planning.overhead import HEADROOM
-from samebits.planning.plan import plan
 from samebits.planning.ranking import simulated_seconds
 from samebits.planning.slots import fitted, slot_limits
 from tests.jobs import ROOT
@@ -59,7 +59,7 @@ def test_a_stage_with_more_hosts_gets_more_of_the_model():
 
 @pytest.mark.slow
 def test_nine_billion_parameters_fit_on_hosts_of_32_gib_and_few_stages_recompute():
-    found = plan(nine_billion(), hosts=64, cores=8, memory=31)
+    found = plan(nine_billion(), hosts=64, cores=8, memory=31, overrides={"checkpoint.sums": False})
     for situation, hosts in (found.now, 64), (found.after_loss, 63):
         layout = situation.layout
         assert layout.tp == 8 and sum(len(stage.hosts) for stage in layout.stages) == hosts

@@ -109,7 +109,7 @@ def test_a_delay_takes_a_step_to_the_hosts_summed_rate_unless_the_link_is_full(m
 
     def planned(link=1e6, **train):
         keys = {f"train.{key}": value for key, value in train.items()}
-        keys |= {"train.batch": 10, "optimizer.kind": "muon"}
+        keys |= {"train.batch": 10, "optimizer.kind": "muon", "checkpoint.sums": False}
         rates = {"core_gflops": [10] * 6 + [5] * 2, "link_gbit": link}
         return samebits.plan(TARGET, hosts=8, ranks=64, memory=60, rates=rates, overrides=keys)
 
@@ -294,8 +294,8 @@ def test_frozen_weights_are_stored_once():
 
 
 def test_a_remedy_stays_within_the_ranks_that_a_plan_can_have(monkeypatch):
-    for module in "plan", "remedies":
-        monkeypatch.setattr(f"samebits.planning.{module}.MOST_RANKS", 4)
+    for module in "api.plan", "planning.remedies":
+        monkeypatch.setattr(f"samebits.{module}.MOST_RANKS", 4)
     planned = partial(samebits.plan, TARGET, hosts=2, cores=2, overrides=["train.batch=4"])
     with pytest.raises(Refused, match=r"It fits with \d+ GiB a host") as refusal:
         planned(memory=18)

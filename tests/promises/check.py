@@ -21,7 +21,8 @@ OVERTAKEN = "Nothing is damaged."
 MISSED = r"This host missed the steps after (\d+) and before (\d+)"
 SCREEN = {
     "Step": r"step (?P<step>\d+)/\d+  (?:skipped by train.skip, (?:at|with) )?"
-    r"(?P<loss>loss \S+|no targets) .* digest (?P<digest>\w+)  saved (?P<saved>\d+)",
+    r"(?P<loss>loss \S+|no targets) .* digest (?P<digest>\w+)  saved (?P<saved>\d+)"
+    r"(?:  [\d :-]+ UTC)?",
     "Started": r"Generation (?P<generation>\d+) from step (?P<step>\d+)\b.*",
     "Outcome": r"\w+ at step (?P<step>\d+)\. (?:Step (?P<saved>\d+)|Nothing) is saved.*",
 }

@@ -7,9 +7,10 @@ from samebits.errors import Refused
 from samebits.userfiles import disk_path
 
 
-def init(path: str | PathLike[str] = "samebits.toml") -> None:
-    """Write a commented config to `path`, which must not exist."""
-    template = resources.files(__package__).joinpath("template.toml").read_bytes()
+def init(path: str | PathLike[str] = "samebits.toml", *, fleet: bool = False) -> None:
+    """Write a commented config to `path`, which must not exist. With `fleet`, for spot hosts."""
+    name = "fleet.toml" if fleet else "template.toml"
+    template = resources.files(__package__).joinpath(name).read_bytes()
     try:
         with open(disk_path(path), "xb") as file:
             file.write(template)

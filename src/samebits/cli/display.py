@@ -15,7 +15,7 @@ from samebits.errors import SamebitsError, Unavailable
 from samebits.results.record import RATE_STEPS, StepRecord, tokens_a_second
 from samebits.store.log.run_log import RunLog
 from samebits.system.signals import last_job
-from samebits.text import first_few, printable
+from samebits.text import first_few, moment, printable
 
 if TYPE_CHECKING:
     from rich.progress import Progress
@@ -58,6 +58,13 @@ def show(start: Callable[..., Outcome], tensorboard: Path | None = None, run: st
         sys.exit(Unavailable.exit_code)
 
 
+def without_a_fleet(why: str) -> str:
+    return (
+        f"This job doesn't take the fleet's step, because {why}. So each change of hosts stops "
+        "all hosts, and they load the last checkpoint. `samebits init --fleet` has the settings."
+    )
+
+
 def _loss(record: StepRecord) -> str:
     loss = "no targets" if record.loss is None else f"loss {record.loss:.4f}"
     if not record.skipped:
@@ -72,7 +79,7 @@ class _Display:
         self._output, self._stack, self._steps = output, stack, 0
         self._terminal = output.isatty()
         self._recent: deque[StepRecord] = deque(maxlen=RATE_STEPS)
-        self._saved = 0
+        self._saved, self._why_no_fleet = 0, ""
         self._bar: Progress | None = None
         self._drawn = 0.0
         self.on_void: Callable[[int], None] = lambda step: None
@@ -91,6 +98,9 @@ class _Display:
                 self.say(
                     f"Generation {event.generation} from step {event.step}{cause}: {event.layout}"
                 )
+                if event.why_no_fleet not in ("", self._why_no_fleet):
+                    self._why_no_fleet = event.why_no_fleet
+                    self.say(without_a_fleet(event.why_no_fleet))
             case Notice():
                 self.say(event.text)
                 if isinstance(event, Voided):
@@ -101,7 +111,7 @@ class _Display:
         loss = _loss(record)
         facts = f"{loss}  {rate:,.0f} tokens/s  digest {record.digest[:8]}  saved {self._saved}"
         if not self._terminal:
-            self.say(f"step {record.step}/{self._steps}  {facts}")
+            self.say(f"step {record.step}/{self._steps}  {facts}  {moment(time.time())}")
         else:
             self._draw(record.step, facts)
             if record.skipped:

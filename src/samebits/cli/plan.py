@@ -8,8 +8,9 @@ import click
 import msgspec
 
 from samebits import text
+from samebits.api.plan import USUAL_LINK_GBIT, Bill, Plan, Rates, Situation, plan
 from samebits.cli import options
-from samebits.planning.plan import USUAL_LINK_GBIT, Plan, Rates, Situation, plan
+from samebits.cli.display import without_a_fleet
 
 _RATES = Rates()
 _ZONE_DOLLARS_A_GB = 0.02
@@ -42,6 +43,7 @@ def _one_or_more(_: object, __: object, value: str | None) -> float | tuple[floa
 )
 @click.option("--store-gbytes", default=_RATES.store_gbytes, help="GB/s of the store in all.")
 @click.option("--jitter", default=_RATES.jitter, help="How much a host's speed varies by step.")
+@click.option("--price", type=float, help="Of a host for an hour, in dollars.")
 @click.option("--preemptions", type=options.COUNT, help="In a day. [default: 1 and 10]")
 @options.overrides
 @options.as_json
@@ -54,6 +56,8 @@ def command(config: Path, as_json: bool, **arguments: Any) -> None:
         return
     for label, value in _lines(found):
         click.echo(f"{label:<14}{value}".rstrip())
+    if len(found.now.layout.ranks) > 1 and found.now.why_no_fleet:
+        click.echo(f"\n{without_a_fleet(found.now.why_no_fleet)}")
     if found.needed_watchdog:
         setting = f"cluster.watchdog={found.needed_watchdog}"
         click.echo(f"\nA first step may outlast the watchdog. Train with --set {setting}")
@@ -74,7 +78,7 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     sums = f", and {text.size(found.increment_bytes)} for each step" * bool(found.increment_bytes)
     yield "checkpoint", f"{text.size(found.checkpoint_bytes)}{sums}; {stored}"
     yield from _needs(found.now)
-    if found.after_loss is not None and not found.now.stages:
+    if found.after_loss is not None and found.now.why_no_fleet and not found.now.stages:
         yield "slack", f"{text.count(found.spare_hosts, 'host')} can be lost at no cost in balance"
         if found.batches_with_slack:
             yield "", f"batches with slack: {', '.join(map(str, found.batches_with_slack))}"
@@ -110,10 +114,24 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
         yield "saves", f"every {text.duration(saving.interval)}: {day} a day"
         yield "a preemption", f"costs {text.duration(saving.seconds_a_preemption)}"
         yield "time kept", f"{saving.kept:.2%}"
+    run, stretch = found.run, found.stretch
+    yield f"\nThe whole run, at {text.count(max(found.saving), 'preemption')} a day", ""
+    yield "rate", f"{run.tokens / run.seconds:,.0f} tokens/s, for {run.tokens:,} tokens"
+    yield "training", _bill(run)
+    if stretch:
+        yield "a replay", f"{_bill(stretch)}, for a stretch of {text.count(stretch.steps, 'step')}"
+    else:
+        yield "a replay", "needs more memory than these hosts have"
+
+
+def _bill(bill: Bill) -> str:
+    cost = f", ${bill.cost:,.2f}" if bill.cost else ""
+    return f"{text.duration(bill.seconds)}, {bill.core_hours:,.1f} core-hours{cost}"
 
 
 def _needs(situation: Situation) -> Iterator[tuple[str, str]]:
-    yield "layout", situation.layout.describe()
+    fleet = ", on the fleet's step" * (not situation.why_no_fleet)
+    yield "layout", situation.layout.describe() + fleet
     needed, most = text.size(sum(situation.memory.values())), text.size(situation.most_memory)
     spare = f"; up to {most} with what it takes of the spare memory" * (most != needed)
     yield "memory", f"{needed} a host{spare}"
@@ -135,8 +153,9 @@ def _needs(situation: Situation) -> Iterator[tuple[str, str]]:
             "traffic",
             f"{text.size(situation.traffic)} from a host each step; plain ZeRO would send {least}",
         )
-    rows = text.count(situation.busiest_rows, "row")
-    yield "balance", f"{situation.balance:.0%}: the busiest replica has {rows}"
+    if not fleet:
+        rows = text.count(situation.busiest_rows, "row")
+        yield "balance", f"{situation.balance:.0%}: the busiest replica has {rows}"
 
 
 def _speed(situation: Situation) -> str:

@@ -9,7 +9,10 @@ __all__ = ["Event", "Notice", "Saved", "Started", "Voided"]
 
 
 class Started(Struct, frozen=True):
-    """A generation begins, from the state after `step`. `cause` says why the last one ended."""
+    """A generation begins, from the state after `step`. `cause` says why the last one ended.
+
+    If it has several hosts that don't take the fleet's step, `why_no_fleet` has the reason.
+    """
 
     generation: int
     step: int
@@ -17,6 +20,7 @@ class Started(Struct, frozen=True):
     layout: str
     cause: str
     hosts: tuple[str, ...] = ()
+    why_no_fleet: str = ""
 
 
 class Saved(Struct, frozen=True):

@@ -1,6 +1,7 @@
 """Which jobs take the fleet's step. samebits decides that as each generation begins."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterator, Sequence
 from functools import cache
 
 from msgspec.structs import replace
@@ -21,10 +22,18 @@ _MEMORY_BITS = 7  # that count of a host's memory, so that hosts of one kind get
 
 
 def serves(job: Job, settings: Settings, hosts: Sequence[HostShape], has_checkpoint: bool) -> bool:
-    """Whether the job takes the fleet's step on these hosts. Most must have the memory for it."""
-    if not (_can_take(job, settings, hosts, has_checkpoint) and _pays(job.spec, hosts)):
-        return False
-    return 2 * sum(map(bool, shapes_for(job.spec, hosts, settings.layout))) > len(hosts)
+    return not why_not(job, settings, hosts, has_checkpoint)
+
+
+def why_not(
+    job: Job, settings: Settings, hosts: Sequence[HostShape], has_checkpoint: bool
+) -> str | None:
+    """What keeps the job from the fleet's step on these hosts, if anything does."""
+    if obstacles := list(_obstacles(job, settings, hosts, has_checkpoint)):
+        return ", and ".join(obstacles)
+    if 2 * sum(map(bool, shapes_for(job.draft, hosts, settings.layout))) <= len(hosts):
+        return "half of the hosts or more lack the memory for the whole model"
+    return None
 
 
 def shapes_for(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes) -> list[Shape | None]:
@@ -44,20 +53,32 @@ def shapes_for(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes) -> 
     return [shape_for(rounded(host)) for host in hosts]
 
 
-def _can_take(job: Job, settings: Settings, hosts: Sequence[HostShape], is_saved: bool) -> bool:
-    """Earlier releases' sums can't be streamed in a run's first steps."""
-    spec, wishes = job.spec, settings.layout
-    has_sums = spec.graph.integer_sums and spec.train.delay and settings.checkpoint.saves_sums
-    spans_hosts = (wishes.stages or 1) > 1 or any(x.ranks < (wishes.tp or 1) for x in hosts)
-    has_held_out = job.held_out is not None or job.held_out_sets
-    if not has_sums or spans_hosts or has_held_out or spec.fed or settings.trace.first:
-        return False
-    return (spec.uncapped_sums or is_saved) and not RowReader(job).is_stated
-
-
-def _pays(spec: Spec, hosts: Sequence[HostShape]) -> bool:
-    """Each leaf's whole gradient is coded and sent alone, so its passes must take much longer."""
-    graph = spec.graph
-    values = sum(info.real_size for info in graph.parameters if info.trainable)
-    is_slow = graph.flops * graph.leaf_rows >= max(SLOW_LEAF_FLOPS, FLOPS_A_VALUE * values)
-    return is_slow and len(hosts) >= FEWEST_HOSTS
+def _obstacles(
+    job: Job, settings: Settings, hosts: Sequence[HostShape], is_saved: bool
+) -> Iterator[str]:
+    spec, wishes = job.draft, settings.layout
+    if len(hosts) < FEWEST_HOSTS:
+        yield "it has only one host"
+    if not spec.graph.integer_sums:
+        yield 'it lacks train.gradients = "integer" and train.delay = 1'
+    elif not spec.train.delay:
+        yield "it lacks train.delay = 1"
+    elif not settings.checkpoint.saves_sums:
+        yield "it lacks checkpoint.sums = true"
+    elif not (spec.uncapped_sums or is_saved):
+        yield "an earlier release's sums can't be streamed before the first checkpoint"
+    elif RowReader(job).is_stated:
+        yield "its dataset class has a fingerprint"
+    if (wishes.stages or 1) > 1 or any(host.ranks < (wishes.tp or 1) for host in hosts):
+        yield "[layout] spreads a replica over several hosts"
+    if job.held_out is not None or job.held_out_sets:
+        yield "it has held-out data"
+    if spec.fed:
+        yield "it has a feed"
+    if settings.trace.first:
+        yield "it has trace.first"
+    # Each leaf's whole gradient is coded and sent alone, so its passes must take much longer.
+    values = sum(info.real_size for info in spec.graph.parameters if info.trainable)
+    least = max(SLOW_LEAF_FLOPS, FLOPS_A_VALUE * values)
+    if (rows := math.ceil(least / max(spec.graph.flops, 1))) > spec.graph.leaf_rows:
+        yield f"its leaves are too quick without longer rows or train.leaf_rows = {rows:,}"

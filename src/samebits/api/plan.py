@@ -5,16 +5,21 @@ Layout, memory, traffic and balance are the trainer's own. Times are projections
 
 import math
 from collections.abc import Mapping
+from contextlib import suppress
 from functools import partial
+from itertools import pairwise
 from os import PathLike
 from typing import Annotated, cast
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, convert
 from msgspec.structs import replace
 
 from samebits import config
+from samebits.cluster.protocol.fleet.layouts import layout_of
 from samebits.config import Count, Decay, LayoutWishes, Overrides, Positive, Section, Settings
 from samebits.errors import NoMemory, Refused
+from samebits.fleet import choice, projection
+from samebits.fleet.choose_shape import memory_of
 from samebits.job import Job, resolve
 from samebits.job.startable import require_startable
 from samebits.layout.layout import HostShape, Layout
@@ -33,7 +38,7 @@ from samebits.planning.moves import Earlier
 from samebits.planning.placing import place
 from samebits.planning.remedies import MOST_HOSTS, MOST_RANKS, remedy
 from samebits.planning.steps import expected_step
-from samebits.planning.zones import zone_bytes
+from samebits.planning.zones import apart, zone_bytes, zone_shares
 from samebits.spec import Spec
 from samebits.store.checkpoints.chains import (
     LONG_CHAIN,
@@ -71,6 +76,15 @@ class Rates(Section, frozen=True):
     link_gbit: Positive | None = None  # a host, each way; by default layout.link_gbit
     store_gbytes: Positive = 2.0  # all hosts together, reading or writing
     jitter: Decay = 0.1  # the standard deviation of a host's speed between steps, as a fraction
+    price: Positive | None = None  # of a host for an hour
+
+    def of_hosts(self, hosts: int) -> tuple[float, ...]:
+        given = cast(float | tuple[float, ...], self.core_gflops)
+        return given[:hosts] if isinstance(given, tuple) else (given,) * hosts
+
+    @property
+    def byte_seconds(self) -> float:
+        return 8 / ((self.link_gbit or USUAL_LINK_GBIT) * 1e9)
 
 
 class _Hosts(Section, frozen=True):
@@ -128,6 +142,17 @@ class Situation(Struct, frozen=True):
     ramp: tuple[RampPeriod, ...]
     stages: tuple[StageNeeds, ...] = ()
     zone_bytes: int = 0  # that all hosts together send to other zones in a step
+    why_no_fleet: str | None = None  # or None if it takes the fleet's step
+
+
+class Bill(Struct, frozen=True):
+    """What some steps take on all of the hosts. It has a `cost` if the rates have a price."""
+
+    steps: int
+    tokens: int
+    seconds: float
+    core_hours: float
+    cost: float | None
 
 
 class Saving(Struct, frozen=True):
@@ -151,6 +176,9 @@ class Plan(Struct, frozen=True):
     mixture, or of all the "data". `advice` names keys of the spec that may be worth a try.
     `increment_bytes` are saved for each step, between the full checkpoints.
     `needed_watchdog` is given if a first step may outlast the job's `cluster.watchdog`.
+    `run` is all steps through the most preemptions, with padding counted as tokens.
+    `stretch` is a calm replay of the steps between two checkpoints that are kept for good, if
+    these hosts can hold one. A replay never takes the fleet's step.
     """
 
     parameters: int
@@ -169,6 +197,8 @@ class Plan(Struct, frozen=True):
     stored_bytes: int
     epochs: dict[str, float]
     advice: str | None
+    run: Bill
+    stretch: Bill | None
     increment_bytes: int = 0
     needed_watchdog: int | None = None
 
@@ -210,17 +240,24 @@ def plan(
     require_startable(job, settings.eval)
     gflops = rates.core_gflops or usual_gflops(spec.train.precision, wishes.isa)
     rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
+    settings = replace(settings, layout=wishes)
+
+    def situation(
+        shapes: list[HostShape], earlier: Earlier | None = None, why: str | None = None
+    ) -> Situation:
+        if not (why := why or choice.why_not(job, settings, shapes, has_checkpoint=False)):
+            return _as_a_fleet(spec, wishes, shapes, rates)
+        layout = place(job, spec, shapes, wishes, resizing=bool(earlier), earlier=earlier)
+        return replace(_situation(spec, layout, shapes, rates), why_no_fleet=why)
+
     try:
-        layout = place(job, spec, shapes, wishes)
+        now = situation(shapes)
     except NoMemory as refusal:
         raise NoMemory(f"{refusal} {remedy(job, shapes, wishes)}") from None
-    now = _situation(spec, layout, shapes, rates)
     after_loss: Situation | str | None = None
     if hosts > 1:
         try:
-            earlier = Earlier(layout, tuple(range(hosts - 1)))
-            smaller = place(job, spec, shapes[:-1], wishes, resizing=True, earlier=earlier)
-            after_loss = _situation(spec, smaller, shapes[:-1], rates)
+            after_loss = situation(shapes[:-1], Earlier(now.layout, tuple(range(hosts - 1))))
         except Refused as refusal:
             after_loss = str(refusal)
     counts = (preemptions,) if preemptions else PREEMPTIONS_A_DAY
@@ -231,6 +268,10 @@ def plan(
     in_chains = min(2 * saving[min(saving)].interval / now.step_seconds, spec.train.steps)
     later_saves = _most_checkpoints(spec, settings) - 1
     first_step = math.ceil(_FIRST_STEP * now.step_seconds)
+    bill, steps, stretch = partial(_bill, spec, shapes, rates), spec.train.steps, None
+    with suppress(Refused):
+        replay = now if now.why_no_fleet else situation(shapes, why="a replay saves no sums")
+        stretch = bill(replay, max(steps - (_retention(settings).keep_every or steps), 0), steps, 1)
     return Plan(
         sum(info.real_size for info in spec.graph.parameters),
         spec.train.batch,
@@ -247,8 +288,53 @@ def plan(
         checkpoint_bytes(spec) + later_saves * _later_save_bytes(spec) + int(in_chains * sums),
         spec.epochs(job.data),
         _advice(spec, hosts),
+        bill(now, 0, steps, worst.kept),
+        stretch,
         sums,
         first_step if first_step > settings.cluster.watchdog else None,
+    )
+
+
+def _bill(
+    spec: Spec,
+    shapes: list[HostShape],
+    rates: Rates,
+    now: Situation,
+    after: int,
+    last: int,
+    kept: float,
+) -> Bill:
+    ends = (min(max(end, after), last) for end in (0, *(each.last for each in now.ramp), last))
+    paces = *(each.step_seconds for each in now.ramp), now.step_seconds
+    calm = sum((b - a) * pace for (a, b), pace in zip(pairwise(ends), paces, strict=True))
+    seconds = calm / kept if kept else math.inf
+    hours, tokens = len(shapes) * seconds / 3600, spec.tokens_seen(last) - spec.tokens_seen(after)
+    return Bill(
+        last - after, tokens, seconds, hours * shapes[0].cores, rates.price and rates.price * hours
+    )
+
+
+def _as_a_fleet(
+    spec: Spec, wishes: LayoutWishes, shapes: list[HostShape], rates: Rates
+) -> Situation:
+    hosts, leaves, cores = len(shapes), spec.graph.leaves, shapes[0].cores
+    (shape,) = set(filter(None, choice.shapes_for(spec, shapes, wishes)))
+    memory, sent = memory_of(spec, shape, hosts), projection.traffic(spec, hosts, leaves)
+    step = partial(
+        projection.expected_step, spec, shape, cores, rates.of_hosts(hosts), rates.byte_seconds
+    )
+    zones = zone_shares((each.zone, 1) for each in shapes)
+    return Situation(
+        convert(layout_of([shape] * hosts), Layout),
+        memory._asdict(),
+        memory.total,
+        sent,
+        least_traffic(spec, hosts),
+        -(-leaves // (hosts * shape.replicas)) * spec.graph.leaf_rows,
+        1.0,
+        *step(leaves),
+        tuple(RampPeriod(x, rows, step(spec.leaves(x)).total) for x, rows in spec.train.ramp),
+        zone_bytes=round(sent * hosts * apart(zones, zones) * hosts / max(hosts - 1, 1)),
     )
 
 
@@ -267,11 +353,8 @@ def _situation(spec: Spec, layout: Layout, shapes: list[HostShape], rates: Rates
     if not layout.stages:
         busiest = max(map(costs.assignment.leaves_of, range(replicas)))
     cores = min(max(layout.threads), host.cores / max(layout.ranks))
-    hosts, given = len(layout.ranks), cast(float | tuple[float, ...], rates.core_gflops)
-    gflops = given[:hosts] if isinstance(given, tuple) else (given,) * hosts
     leaf = leaf_seconds(spec.graph, layout, 1e9) * slowdown(layout, cores)
-    byte = 8 / ((rates.link_gbit or USUAL_LINK_GBIT) * 1e9)
-    speeds = Speeds(tuple(leaf / rate for rate in gflops), byte)
+    speeds = Speeds(tuple(leaf / x for x in rates.of_hosts(len(layout.ranks))), rates.byte_seconds)
     step = partial(expected_step, costs, speeds, rates.jitter, host.cores)
     seconds = {leaves: step(leaves).total for leaves in spec.ramp_leaves}
     memory = max(map(costs.memory, costs.hosts), key=sum)._asdict()
@@ -308,7 +391,7 @@ def _fewest_replicas(layout: Layout) -> int:
 
 def _slack(spec: Spec, now: Situation) -> tuple[int, tuple[int, ...]]:
     layout, graph = now.layout, spec.graph
-    if layout.stages:  # The cuts move at a resize, so every host counts alike.
+    if layout.stages or not now.why_no_fleet:  # Work moves freely, so every host counts alike.
         return 0, ()
     hosts, most = len(layout.ranks), now.busiest_rows // graph.leaf_rows
     ranks_needed = -(-graph.leaves // most) * layout.tp
@@ -340,12 +423,14 @@ def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day:
         interval = min(interval, max(LONG_CHAIN * increments_apart, WRITES_APART * move))
         affordable = size / max(size / STEPS_A_FULL_SAVE - sums, size / MOST_STEPS_FOR_BYTES)
         interval = max(interval, affordable * step)
-    hosts, link = len(now.layout.ranks), (rates.link_gbit or USUAL_LINK_GBIT) * 1e9 / 8
+    hosts, link = len(now.layout.ranks), 1 / rates.byte_seconds
     # Hosts hold their shards, so the store gives one host's part, and a link carries as much.
     slowest = min(rates.store_gbytes * 1e9, link if hosts > 1 else math.inf)
     load = checkpoint_bytes(spec) / slowest / hosts
     # At worst, no host could keep its working copies, and they cross it whole.
     restart = _RESTART_SECONDS + load + now.memory["weights"] / link * (hosts - 1) / hosts
+    if not now.why_no_fleet:  # No process ends, and only the lost host's part is loaded.
+        restart = load / 2
     cluster = settings.cluster
     is_quick = sums and hosts > cluster.min_hosts and cluster.timeout == config.Cluster().timeout
     lost = 2 * restart + (config.SHORTEST_SILENCE if is_quick else cluster.timeout)

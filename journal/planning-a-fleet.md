@@ -1,0 +1,27 @@
+# What `plan` and a start say about the fleet's step
+
+## The problem
+
+`plan` projected only the step that restarts its ranks, so it was wrong about every job that takes the fleet's. And nothing told a user that one key, such as `data.held_out`, had cost them that step.
+
+## One list of reasons
+
+`choice.why_not` lists every obstacle at once, since three of the keys can't be amended and a user shouldn't find them one run at a time. The leader, `plan` and a start all ask it.
+We could have sent the leader's reason in each generation's plan. That changes a message for a line of text, so each launcher asks for itself. It sees the job as it began, and so gives a vague reason if an amendment or a recheck is the cause.
+
+**A wrong guess.** We first priced a replay at the fleet's pace. But a replay saves no sums, so it never takes that step, and a 9B replay runs in stages. `plan` now lays it out separately.
+
+## The fit
+
+There was one real run: the 2B model on 12 Zen 4 hosts of 8 vCPUs, with 24 rows. It had two calm steps, of 64.5 and 48.0 s, and a row alone took a median of 12.9 s, which is 247 GFLOP/s a core.
+
+| For a host and a step | Measured | With the other step's constants | As fitted |
+|---|--:|--:|--:|
+| GB sent | 2.0 | 3.3 | 2.0 |
+| Muon, s | 9.1 | 6.7 | 9.1 |
+| the cores' time at work | 68% | 96% | 70% |
+| step, s | 56.3 | about 39 | 54.6 |
+| the same at the default rate of 290 | | | 47.2 |
+
+So the last column is a fit, and no test. That run came before several changes that should cut the idle time, so `BUSY` needs fitting again. Its idle share may also not hold with more rows a host.
+The cost of a preemption is worked out, and has met no run: that fleet stalled at its first change.

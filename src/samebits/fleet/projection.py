@@ -1,0 +1,55 @@
+"""How long `plan` expects the fleet's step to take. journal/planning-a-fleet.md has the fit."""
+
+from collections.abc import Sequence
+from statistics import fmean
+
+from samebits.fleet.shape import Shape
+from samebits.graph.cuts import whole
+from samebits.layout.timing import CORE_SECONDS_A_BYTE
+from samebits.optim import matrices, newton_schulz, optimizer
+from samebits.planning.costs import COST_OF_RECOMPUTING, THREAD_SCALING
+from samebits.planning.segment_costs import node_flops
+from samebits.planning.steps import StepSeconds
+from samebits.runtime.recomputed_blocks import computed_twice
+from samebits.spec import Spec
+
+# Fitted on one run of the 2B model on 12 real hosts.
+FRAME_BYTES = 0.45  # of each value of a leaf's gradient
+DIFFERENCE_BYTES = 0.2  # of each weight's change in a step
+COST_OF_MUON = 2.7  # its products, with the update, over their arithmetic at training's rate
+BUSY = 0.7  # the part of the cores' time that is neither idle nor stolen
+
+
+def traffic(spec: Spec, hosts: int, leaves: int) -> int:
+    """What a host sends in a step: each of its leaves' gradients, and its shards' new weights."""
+    values = sum(info.real_size for info in spec.graph.parameters if info.trainable)
+    return round(values * (FRAME_BYTES * leaves / hosts + DIFFERENCE_BYTES) * (1 - 1 / hosts))
+
+
+def expected_step(
+    spec: Spec, shape: Shape, cores: int, gflops: Sequence[float], byte: float, leaves: int
+) -> StepSeconds:
+    """For hosts of one `shape` whose cores have these rates. A link takes so long for a `byte`."""
+    graph, hosts = spec.graph, len(gflops)
+    a_core = 1e9 * fmean(gflops)
+    a_host = a_core * min(shape.ranks * shape.threads**THREAD_SCALING, cores)
+    leaf = graph.flops * graph.leaf_rows * _cost_of_recomputing(spec, shape) / a_host
+    hidden = (info for info in graph.parameters if optimizer.is_muon(spec, info))
+    shapes = (matrix.shape for info in hidden for matrix in matrices.matrices_of(graph, info))
+    muon = COST_OF_MUON * sum(map(newton_schulz.flops, shapes)) / (a_core * cores * hosts)
+    sent = traffic(spec, hosts, leaves)
+    compute, beside = leaf * leaves / hosts, muon + sent * CORE_SECONDS_A_BYTE / cores
+    # Two steps are open at once, so with few leaves they last one leaf and its update together.
+    chain = leaf * shape.replicas + beside + sent * byte
+    total = max((compute + beside) / BUSY, sent * byte, chain / 2)
+    return StepSeconds(compute, sent * byte, total, muon)
+
+
+def _cost_of_recomputing(spec: Spec, shape: Shape) -> float:
+    graph = spec.graph
+    segment = whole(graph)
+    again = computed_twice(graph, segment, shape.recompute)
+    if shape.attention_bytes:
+        again = [index for index in again if graph.nodes[index].op != "attention"]
+    once, twice = (sum(node_flops(graph, at) for at in each) for each in (segment.nodes, again))
+    return 1 + (COST_OF_RECOMPUTING - 1) * (twice / once + max(shape.recompute - 1, 0))

@@ -1,0 +1,87 @@
+"""Which step `plan` and a start say that a job gets, and what they say it costs."""
+
+import math
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+import samebits
+from samebits.config import read_tables
+from tests import jobs
+from tests.fleet import switch
+
+FLEET = {"train.gradients": "integer", "train.delay": 1, "optimizer.kind": "muon"}
+HOSTS = {"hosts": 2, "ranks": 2}
+SWITCHED_ON = "import tests.fleet.switch as s, samebits.cli as c; s.turn_on(); c.main()"
+
+
+def plan(keys=FLEET, **arguments):
+    job = jobs.small_job(**keys)
+    return samebits.plan(job, **HOSTS | {"memory": 8} | arguments)
+
+
+def test_a_bill_adds_up_the_ramp_and_the_time_that_preemptions_take():
+    keys = {"train.steps": 10, "train.batch": 8, "train.ramp": [[4, 2]], "data.seq": 16}
+    overrides = {"checkpoint.keep_every": 7}
+    found = plan(keys, cores=3, rates={"price": 0.5}, preemptions=500, overrides=overrides)
+    early, late, run = found.now.ramp[0].step_seconds, found.now.step_seconds, found.run
+    assert early < late and found.kept[500] < 0.95
+    assert (run.steps, run.tokens) == (10, (4 * 2 + 6 * 8) * 16)
+    assert run.seconds == pytest.approx((4 * early + 6 * late) / found.kept[500])
+    assert (run.core_hours, run.cost) == pytest.approx((run.seconds / 600, run.seconds / 3600))
+    assert found.stretch.steps == 7 and found.stretch.seconds == pytest.approx(early + 6 * late)
+    hopeless = plan(keys, preemptions=10**6).run
+    assert hopeless.seconds == math.inf and hopeless.cost is None
+
+
+def test_a_fleet_loses_less_to_a_preemption_but_its_replay_takes_the_other_step(monkeypatch):
+    without = plan()
+    switch.turn_on(monkeypatch.setattr)
+    fleet = plan()
+    assert "too quick" in without.now.why_no_fleet and fleet.now.why_no_fleet is None
+    assert fleet.seconds_a_preemption < without.seconds_a_preemption
+    assert fleet.stretch == without.stretch
+
+
+def test_every_reason_is_given_and_the_named_leaf_is_the_least_that_pays(monkeypatch):
+    why = plan({"data.held_out": 8}).now.why_no_fleet
+    assert all(words in why for words in ("train.gradients", "held-out", "leaf_rows"))
+    monkeypatch.setattr("samebits.fleet.choice.FLOPS_A_VALUE", 0)
+    monkeypatch.setattr("samebits.fleet.choice.SLOW_LEAF_FLOPS", 2.5 * jobs.small_job().graph.flops)
+    two, three = (plan(FLEET | {"train.batch": 6, "train.leaf_rows": n}).now for n in (2, 3))
+    assert two.why_no_fleet.endswith("train.leaf_rows = 3") and three.why_no_fleet is None
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("delay", [0, 1])
+def test_a_start_gets_the_step_and_layout_that_were_planned(delay, tmp_path):
+    keys = jobs.SMALLER | FLEET | {"train.delay": delay, "layout.threads": 1}
+    job = jobs.TINY, "--hosts=2", "--ranks=2", *(f"--set={key}={x}" for key, x in keys.items())
+
+    def lines(*words):
+        line = sys.executable, "-c", SWITCHED_ON, *words
+        return subprocess.check_output(line, cwd=jobs.ROOT, text=True).splitlines()
+
+    planned, started = lines("plan", *job), lines("train", *job, "--run", tmp_path, "--until=1")
+    layout = next(line for line in planned if line.startswith("layout"))
+    assert started[0].split(": ", 1)[1] in layout
+    assert layout.endswith("on the fleet's step") == bool(delay)
+    reasons = [[line for line in each if "doesn't take" in line] for each in (planned, started)]
+    assert reasons[0] == reasons[1] and len(reasons[0]) == 1 - delay
+
+
+@pytest.mark.slow
+def test_the_recipe_puts_the_2b_model_on_the_fleets_step(tmp_path):
+    assert jobs.samebits("init", "--fleet", "job.toml", cwd=tmp_path).returncode == 0
+    np.save(tmp_path / "tokens.npy", np.arange(20_000, dtype=np.uint16))
+    model = read_tables(jobs.ROOT / "benchmarks" / "target.toml")["model"]
+    sets = [f"--set={key}" for key in ("data.files=tokens.npy", "model={}")]
+    sets += [f"--set=model.{key}={value}" for key, value in model.items()]
+    line = "plan", "job.toml", *sets, "--hosts=16", "--cores=8", "--memory=30", "--price=0.1"
+    shown = jobs.samebits(*line, cwd=tmp_path).stdout
+    assert "on the fleet's step" in shown and "doesn't take" not in shown
+    assert all(words in shown for words in ("tokens/s", "days", "core-hours, $", "250 steps"))
+    shown = jobs.samebits(*line, "--set=train.delay=0", cwd=tmp_path).stdout
+    assert "doesn't take the fleet's step, because it lacks train.delay = 1" in shown
