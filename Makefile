@@ -3,7 +3,7 @@ BIN := .venv/bin
 SOURCES := pyproject.toml meson.build $(shell find src -type f -not -name '*.pyc' -not -name '*.so')
 PYTEST := $(BIN)/pytest --numprocesses=auto --maxprocesses=28 --dist=worksteal
 
-.PHONY: install demo test test-all lint
+.PHONY: install demo test test-all lint wheel
 
 install: .venv/installed
 
@@ -20,6 +20,13 @@ $(BIN)/pip:
 
 demo: .venv/installed
 	$(BIN)/python examples/demo.py
+
+# It installs with no compiler, wherever glibc is as new as this machine's.
+wheel: | $(BIN)/pip
+	$(BIN)/pip install --quiet auditwheel patchelf
+	rm -rf build/wheel dist/samebits-*.whl
+	$(BIN)/pip wheel --quiet --no-deps --wheel-dir build/wheel .
+	PATH="$(abspath $(BIN)):$$PATH" auditwheel repair --wheel-dir dist build/wheel/*.whl
 
 test: .venv/installed-test
 	$(PYTEST) -m 'not slow'

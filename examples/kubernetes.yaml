@@ -3,10 +3,14 @@
 #   pip install kubernetes-validate && kubernetes-validate --strict examples/kubernetes.yaml
 #
 # It expects the image of examples/Dockerfile, token files in a bucket, and these three objects:
+#   samebits init --fleet job.toml    # and put in your model and data
 #   kubectl create configmap samebits-job --from-file=job.toml
 #   kubectl create secret generic samebits-peers --from-literal=secret="$(openssl rand -hex 32)"
 #   kubectl create secret generic samebits-s3 --from-literal=AWS_ACCESS_KEY_ID=... \
 #       --from-literal=AWS_SECRET_ACCESS_KEY=... --from-literal=AWS_REGION=...
+#
+# Then, with VERSION set as in the Dockerfile:
+#   envsubst '$VERSION' < examples/kubernetes.yaml | kubectl apply --filename -
 #
 # Hosts find each other through the bucket, so there is no Service.
 apiVersion: batch/v1
@@ -55,12 +59,14 @@ spec:
       containers:
         - name: host
           # Pin the version: hosts of two releases refuse each other.
-          image: registry.example.com/samebits:0.5.0
+          image: registry.example.com/samebits:$VERSION
           command: [samebits, join, /job/job.toml]
           args:
             - --run=s3://my-bucket/runs/first
             - --ranks=16
             - --min-hosts=5
+            # A spot node may go sooner than the grace period says. Or google, azure, or none.
+            - --notices=aws
             - --address=$(POD_IP)
             - --secret-file=/peers/secret
           env:

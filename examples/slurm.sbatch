@@ -1,7 +1,10 @@
 #!/bin/bash
 # One samebits host on each node. Arguments after the first two go to `samebits join`.
 #
-#   sbatch examples/slurm.sbatch job.toml /shared/runs/first --ranks 16
+#   samebits init --fleet job.toml    # and put in your model and data
+#   sbatch examples/slurm.sbatch job.toml /shared/runs/first --ranks 16 --set cluster.notice=25
+#
+# That notice is within the 30 s that Slurm allows on a requeue.
 #
 #SBATCH --job-name=samebits
 #SBATCH --nodes=8

@@ -1,4 +1,4 @@
-"""A wheel and a git URL each install, with no extras, and train away from the checkout."""
+"""A manylinux wheel and a git URL each install, with no extras, and train away from the clone."""
 
 import os
 import shutil
@@ -13,8 +13,8 @@ from tests import jobs, needs
 SETS = [f"--set={key}={value}" for key, value in jobs.SMALLER.items()]
 
 
-def run(*command, cwd, status=0):
-    env = {key: value for key, value in os.environ.items() if key != "PYTHONPATH"}
+def run(*command, cwd, status=0, **variables):
+    env = {key: value for key, value in os.environ.items() if key != "PYTHONPATH"} | variables
     done = subprocess.run(command, cwd=cwd, env=env, capture_output=True, text=True, check=False)
     assert done.returncode == status, done.stdout + done.stderr
     return done.stdout + done.stderr
@@ -45,12 +45,18 @@ def test_an_installed_copy_trains_and_names_the_extras_that_it_lacks(tmp_path, w
     run(sys.executable, "-m", "venv", home, cwd=tmp_path)
     pip, command = (home / "bin" / "python", "-m", "pip"), home / "bin" / "samebits"
     if way == "wheel":
-        run(*pip, "wheel", "--no-deps", source, cwd=tmp_path)
-        (package,) = tmp_path.glob("samebits-*.whl")
+        run(needs.program("make"), "wheel", f"PYTHON={sys.executable}", cwd=source)
+        (package,) = source.glob("dist/samebits-*-abi3-manylinux*.whl")
+        no_compiler = {"PATH": str(home / "bin")}
+        run(
+            *pip, "install", "--no-compile", "--only-binary=:all:", package, cwd=home, **no_compiler
+        )
+        demo = shutil.copytree(source / "examples", home / "examples") / "demo.py"
+        shutil.rmtree(source)
+        assert "steps have the same bits" in run(pip[0], demo, cwd=home, **no_compiler)
     else:
-        package = f"git+{source.as_uri()}"
-    run(*pip, "install", "--no-compile", package, cwd=tmp_path)
-    shutil.rmtree(source)
+        run(*pip, "install", "--no-compile", f"git+{source.as_uri()}", cwd=tmp_path)
+        shutil.rmtree(source)
 
     run(command, "init", "job.toml", cwd=home)
     train = command, "train", "job.toml", *SETS, "--run=run", "--threads=1"
