@@ -235,11 +235,9 @@ def test_only_a_lasting_denial_shows_that_a_host_may_not_write(gateway, status, 
 @pytest.mark.parametrize("pools", [["a{1...8}"], ["a{1...4}", "b{1...4}"]])
 def test_a_minio_with_several_pools_is_always_refused(tmp_path, monkeypatch, pools, sign):
     if sign == "races":  # as with keys that may not list uploads
-        monkeypatch.setattr(
-            "samebits.store.backends.minio.lists_as_several_pools", lambda *_: False
-        )
-    else:  # as if a pool got no new objects
-        monkeypatch.setattr("samebits.store.backends.bucket._RACERS", 1)
+        monkeypatch.setattr("samebits.store.backends.minio.lists_as_several_pools", lambda *_: None)
+    else:  # The list alone must tell, as it does of a pool that gets no new objects.
+        monkeypatch.setattr("samebits.store.backends.bucket._RACERS", 0)  # so a race would fail
     server = Minio(tmp_path, [tmp_path / each for each in pools], on_one_disk=True).start()
     try:
         store = open_store(server.use(monkeypatch))

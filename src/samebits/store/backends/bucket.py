@@ -133,14 +133,15 @@ class Bucket:
 
         A MinIO picks a pool for each upload, and looks for the name only there. If it doesn't show
         its pools, this races uploads in `folder`. Two must arrive within about a millisecond.
+        The races take half a minute on a MinIO of several machines, whose losers back off.
         """
         if (server := self._identified()) in (minio.Server.OTHER, minio.Server.ONE_DRIVE):
             return False
-        with self._translated():
-            if server is minio.Server.DRIVES and minio.lists_as_several_pools(
-                self._requests, folder
-            ):
-                return True
+        if server is minio.Server.DRIVES:
+            with self._translated():
+                is_listed = minio.lists_as_several_pools(self._requests, folder)
+            if is_listed is not None:
+                return is_listed
         begun = threading.Barrier(_RACERS)
 
         def creates(name: str) -> bool:

@@ -48,8 +48,8 @@ def has_quorum(requests: Requests) -> bool:
     return reply.status == 200 and _QUORUM in reply.headers
 
 
-def lists_as_several_pools(requests: Requests, name: str) -> bool:
-    """Whether it merges lists of uploads from several pools. False too if the keys may not ask.
+def lists_as_several_pools(requests: Requests, name: str) -> bool | None:
+    """Whether it merges lists of uploads from several pools, or None if the keys may not ask.
 
     A MinIO with one pool says when it has cut such a list short. With several, it never does.
     """
@@ -68,7 +68,7 @@ def lists_as_several_pools(requests: Requests, name: str) -> bool:
             found = requests.document(_UPLOADS, "GET", query)
     except Failed as answer:
         if answer.status in (403, *_NO_SUCH_REQUEST) and not is_throttling(0, answer.code):
-            return False
+            return None
         raise
     if found.find("Upload") is None:
         raise OSError("A list of uploads lacked those that had just begun")
