@@ -107,7 +107,9 @@ class Bench:
             return self.updater.updated(spec, state, decision, total.gradient(state.quanta(0)))
 
         def difference(state):
-            return weight_coding.difference(state.reads(0), state.reads(1))
+            return weight_coding.of_runs(
+                map(state.quanta, (0, 1)), *map(state.reads_by_run, (0, 1))
+            )
 
         def apply(rows, buffers):
             weight_coding.apply(rows, b"".join(buffers))

@@ -11,8 +11,7 @@ from enum import IntEnum
 from functools import partial
 from typing import NamedTuple
 
-import numpy as np
-
+from samebits.system import recycling
 from samebits.system.loop import Callback, Loop
 from samebits.transport.frames import RECORD_BYTES, BadFrame, Header, Tag, cut
 from samebits.transport.intake import UNASKED_BYTES, Intake
@@ -148,7 +147,7 @@ class Channel:
             raise BadFrame("it began a message before it had ended the last")
         if payload_bytes > MAX_PAYLOAD_BYTES:
             raise BadFrame(f"a payload of {payload_bytes} bytes is more than this host's memory")
-        payload = np.empty(payload_bytes, np.uint8).data
+        payload = recycling.empty(payload_bytes).data
         message = Message(number, bytearray(header_bytes), payload, urgent)
         return views([message.header]), lambda: self._arrived(message, 0)
 

@@ -30,6 +30,7 @@ from samebits.optim.state_shards import StateShard, shards_of
 from samebits.store.backends.files import Buffer, Store, as_bytes
 from samebits.store.checkpoints.frozen import FrozenWeights
 from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
+from samebits.store.checkpoints.shards import Shard, located, read_located
 from samebits.store.checkpoints.sums import CodedRows, LoggedSteps
 from samebits.store.log.entries import Checkpoint
 from samebits.store.log.run_log import RunLog
@@ -42,6 +43,7 @@ Fetch = Callable[[FetchState], Future[Bytes]]  # which is empty if the donor can
 
 PIECE_BYTES = 8 << 20  # of a handed state
 REBUILT_VALUES = 1 << 27  # of large shards at once, or else two of them
+BASES_AT_ONCE = 2  # of large shards, each of which is read with several requests at a time
 AHEAD_VALUES = 1 << 25  # whose coded sums a rebuild reads before it needs them, or one increment's
 
 
@@ -118,7 +120,7 @@ class Rebuilder:
         self._workers, self._updater = workers, updater
         self._read_shard = FrozenWeights(store, job.spec, job.weights, ()).read_shard
         # If all shared the link, all would arrive at the end, and the cores would wait until then.
-        self._large_base = threading.Lock()
+        self._large_base = threading.Semaphore(BASES_AT_ONCE)
         largest = max(shard.size for shard in shards_of(job.spec))
         self._large = threading.Semaphore(max(2, REBUILT_VALUES // largest))
 
@@ -187,8 +189,12 @@ class Rebuilder:
         return state.fill(write)
 
     def _base(self, shard: StateShard, chain: Chain, is_kept: bool) -> State:
-        def read(*arguments: Any) -> None:
-            self._read_shard(*arguments)
+        def read(store: Store, file: Shard, wanted: Mapping[int, Sequence[Buffer]]) -> None:
+            """Each block has its own check. The header's takes two requests, to explain damage."""
+            try:
+                read_located(store, file, [x for x in located(file) if x[1].id in wanted], wanted)
+            except Damaged:
+                self._read_shard(store, file, wanted)
             self._workers.note_move()
 
         with self._large_base if shard.size >= LARGE_VALUES else nullcontext():

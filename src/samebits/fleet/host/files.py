@@ -62,7 +62,7 @@ class FileWriter:
     def write_state(
         self, state: State, generation: int, chain: Chain, is_wanted: Callable[[], bool]
     ) -> Files | None:
-        """Each file waits until this host has no increment to upload."""
+        """Each file waits until this host has no shard to rebuild, and no increment to upload."""
         shard, store = state.shard, self._store
         is_lasting = not shard.info.trainable and self._stores_frozen_once
         if is_lasting and chain.parts:
@@ -72,6 +72,7 @@ class FileWriter:
         blocks = [(block.id, arrays) for block, arrays in shard.by_block(state.arrays).items()]
         files = []
         for part, some in enumerate(cut(blocks)):
+            self._workers.rebuilds.wait_until_idle()
             self._workers.increments.wait_until_idle()
             if not is_wanted():
                 return None
