@@ -79,6 +79,14 @@ class FetchWeights(Struct, frozen=True, tag=True):
     hash: bytes = b""
 
 
+class EarlyDifference(Struct, frozen=True, tag=True):
+    """From an owner, before the commit. The payload leads from the `old` hash to the `new` one."""
+
+    shard: int
+    old: bytes
+    new: bytes
+
+
 class FetchShard(Struct, frozen=True, tag=True):
     """From the heir of that tenure to its donor, for which `Done` means that it has nothing."""
 
@@ -123,5 +131,5 @@ class HandedShard(Struct, frozen=True, tag=True):
     totals: tuple[Frame, ...]
 
 
-Request = Deliver | Offer | FetchWeights | FetchShard | FetchState
+Request = Deliver | Offer | FetchWeights | EarlyDifference | FetchShard | FetchState
 Answer = Done | Later | Lacking | Weights | HandedShard

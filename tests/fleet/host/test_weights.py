@@ -14,9 +14,10 @@ from samebits.fleet.host import fetches
 from samebits.fleet.host.fetches import Fetches
 from samebits.fleet.host.weights import WorkingCopies
 from samebits.fleet.messages import Member, OpenStep, Ownership, Roster, Serial, TryId
-from samebits.fleet.transfers import FetchWeights, Later, Weights
+from samebits.fleet.transfers import EarlyDifference, FetchWeights, Later, Weights
 from samebits.fleet.weight_coding import Rows
 from samebits.optim.quanta import FIRST_TRY
+from samebits.store.backends.files import as_bytes
 from samebits.system.spool import Spool
 from tests.fleet.host.fakes import FakeLoop, FakeThreads
 
@@ -84,6 +85,12 @@ class Scene:
         answer = partial(then, Weights(since), payload)
         return self.loop.later(self._link_free_at - self.loop.now, answer)
 
+    def send_early(self, shard, step, flips=0):
+        old, new = reads(shard, step - 1), reads(shard, step)
+        payload = bytearray().join(map(as_bytes, weight_coding.difference(old, new)))
+        payload[-9] ^= flips
+        self.copies.keep(EarlyDifference(shard, old.hash(), new.hash()), payload, "owner", bool)
+
     def read(self, step):
         """Begins to read that step's copy, which must take no time on the link."""
         self.copies.aim_at(step)
@@ -116,6 +123,34 @@ def test_differences_are_fetched_while_a_leaf_runs_and_serve_either_step(copies)
         for each in step + 2, step + 1:
             scene.copies.end_reading(scene.read(each))
     assert scene.answers == {"whole": SHARDS, "difference": 6 * SHARDS}
+
+
+def test_early_differences_wait_for_their_commit_and_then_need_no_fetch():
+    scene = Scene(2)
+    scene.loop.run(10)
+    scene.answers.clear()
+    for shard in range(SHARDS):
+        scene.send_early(shard, 3)
+    scene.loop.run(10)
+    assert scene.has(1, 1) and scene.has(0, 2)
+    scene.commit(1)
+    scene.read(3)
+    assert not scene.answers
+
+
+def test_an_early_difference_that_is_lost_late_flipped_or_never_committed_does_no_harm():
+    scene = Scene(2)
+    scene.loop.run(10)
+    scene.answers.clear()
+    scene.send_early(1, 3, flips=1)
+    scene.send_early(2, 9)
+    scene.loop.run()
+    scene.commit(1)
+    scene.send_early(3, 3)
+    scene.loop.run(10)
+    scene.send_early(4, 3)
+    scene.read(3)
+    assert scene.answers["whole"] == 1
 
 
 def test_one_copy_does_not_move_under_a_leaf():

@@ -11,6 +11,7 @@ from samebits.fleet.checks.judging import Judge
 from samebits.fleet.compute.memory import ComputeMemory
 from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.host.disk_shares import DiskShares
+from samebits.fleet.host.early_differences import EarlyDifferences
 from samebits.fleet.host.fetches import Fetches
 from samebits.fleet.host.held_requests import HeldRequests
 from samebits.fleet.host.outbox import Outbox
@@ -21,7 +22,7 @@ from samebits.fleet.host.requests import Requests, decode_request, encode
 from samebits.fleet.host.threads import Threads
 from samebits.fleet.host.weights import Reply, WorkingCopies
 from samebits.fleet.messages import Differed, Report, Serial, Table
-from samebits.fleet.transfers import Answer, FetchWeights, Later
+from samebits.fleet.transfers import Answer, Done, EarlyDifference, FetchWeights, Later
 from samebits.job import Job
 from samebits.optim.state_shards import shards_of
 from samebits.results.spot_checks import Turns
@@ -33,7 +34,7 @@ from samebits.transport import peers
 from samebits.transport.addresses import Address
 from samebits.transport.key_pairs import KeyPair
 
-DIFFERENCES_IN_MEMORY = 0.25  # of the shape's `spool_bytes`, with one working copy
+DIFFERENCES_IN_MEMORY = 0.25  # of the shape's `spool_bytes`
 MOST_RECYCLED = 8 << 30  # of freed pages. A commit frees about half of what the shape allows.
 
 
@@ -111,7 +112,7 @@ class HostProcess:
             checks.enter,
         )
         for_differences = int(DIFFERENCES_IN_MEMORY * shape.spool_bytes)
-        for_frames = shape.spool_bytes - (for_differences if shape.copies == 1 else 0)
+        for_frames = shape.spool_bytes - for_differences
         self._differences = Spool(for_differences, 0)
         self._fetches = Fetches(loop, me.name, requests)
         self._copies = WorkingCopies(
@@ -122,6 +123,8 @@ class HostProcess:
             Threads(loop, "weights", cores),
             self._changed,
         )
+        # With one copy, the spool holds the open steps' differences, and steps are slow anyway.
+        self._early = EarlyDifferences(requests, self._ask_owner) if shape.copies > 1 else None
         disk = Threads(loop, "spool", 1)
         self._outbox = Outbox(loop, requests, for_frames, Spool(0, 0), disk, self._changed)
         replicas = Replicas(loop, memory, loop.throw)
@@ -163,10 +166,13 @@ class HostProcess:
         if moves != self._moves:
             self._moves = moves
             self._note_move()
+        facts = tuple(self._owner.facts())
+        if self._early and self._table.roster:
+            self._early.follow(self._table.roster, facts)
         return Report(
             0,
             self._table.serial,
-            tuple(self._owner.facts()),
+            facts,
             self._passes.leaves(),
             self._passes.room(),
             self._copies.ready(),
@@ -196,10 +202,15 @@ class HostProcess:
         request = decode_request(header)
         if isinstance(request, Judge):
             self._checks.on_request(request, payload, answer)
+        elif isinstance(request, EarlyDifference):
+            self._copies.keep(request, payload, host, partial(reply, Done(), ()))
         elif isinstance(request, FetchWeights):
             self._held.serve(request, partial(self._give_weights, host, request, reply))
         else:
             self._owner.on_request(host, request, payload, reply)
+
+    def _ask_owner(self, request: FetchWeights, reply: Reply) -> None:
+        self._owner.on_request(self._me, request, memoryview(b""), reply)
 
     def _give_weights(self, host: str, request: FetchWeights, reply: Reply, is_last: bool) -> bool:
         """Every host asks just after a commit, which the owner may not have heard of or applied."""

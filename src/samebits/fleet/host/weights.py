@@ -19,7 +19,7 @@ from samebits.fleet.host.fetches import Fetches
 from samebits.fleet.host.routes import Fetched, Route, routes
 from samebits.fleet.host.threads import Threads
 from samebits.fleet.messages import OpenStep
-from samebits.fleet.transfers import Answer, FetchWeights, Later, Weights
+from samebits.fleet.transfers import Answer, EarlyDifference, FetchWeights, Later, Weights
 from samebits.fleet.weight_coding import Rows
 from samebits.optim.state_shards import StateShard
 from samebits.store.backends.files import Buffer, as_bytes
@@ -41,6 +41,7 @@ class _Shard:
     rows: list[Rows]  # in each copy
     held: list[bytes | None]
     fetched: list[Fetched] = field(default_factory=list)
+    early: Fetched | None = None  # which may lead to what the next commit names
     is_busy: bool = False
     is_fetching: bool = False
     after_fetch: Callback | None = None  # for when its payload is used or spooled
@@ -93,6 +94,9 @@ class WorkingCopies:
         # One copy stays with its step while that is open, and otherwise goes to the older.
         for each in sorted(steps, key=lambda each: (each.id.step in goals, -each.id.step)):
             self._uses[self._copy_for(each.id.step)].goal = each
+        for shard in self._shards:
+            shard.fetched += [shard.early] if shard.early else []
+            shard.early = None
         self._fetches.give_up_waiting()
         self._advance_all()
 
@@ -143,6 +147,21 @@ class WorkingCopies:
 
         for batch in batches:
             self._threads.run(partial(_check, batch, copy), on_checked)
+
+    def keep(self, sent: EarlyDifference, payload: Bytes, source: str, then: Callback) -> None:
+        """If the spool has room."""
+        shard = self._shards[sent.shard]
+
+        def on_put(spooled: Spooled | None) -> None:
+            then()
+            fetched = Fetched(sent.old, sent.new, spooled, source) if spooled else None
+            if fetched and any(x.weights[sent.shard] == sent.new for x in self._open):
+                shard.fetched.append(fetched)
+                self._advance(shard)
+            else:
+                shard.early = fetched
+
+        self._threads.run(partial(self._spool.put, payload), on_put)
 
     def serve(self, request: FetchWeights, reply: Reply) -> bool:
         """In an owner's place, if it can. The rows may move meanwhile, which their hash shows."""
