@@ -147,7 +147,7 @@ class Agent:
             return
         election.on_message(envelope)
         if isinstance(body, m.Probe):
-            election.look_now()
+            election.on_probe(sender, envelope.address)
         if sender != self._follower.leader:
             return
         match body:

@@ -95,8 +95,14 @@ class Election:
         self._follower.unfollow()
         self._log_read_for, self._look_at = None, self._context.now + self._context.beat
 
-    def look_now(self) -> None:
-        self._look_at = self._context.now
+    def on_probe(self, leader: str, address: str) -> None:
+        """A fleet's host that hears no leader follows at once, since the store may be slow."""
+        context, follower = self._context, self._follower
+        self._look_at = context.now
+        if follower.fleet and not self.leader and follower.silence > 2 * context.beat:
+            self.same_protocol = True
+            follower.follow(leader, address)
+            context.ask(ReadLease(), self._note)
 
     def vacate(self, holder: str, resign: m.Resign) -> None:
         """`holder` no longer leads, so there is no need to wait for its lease to lapse."""

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import KillRanks, Show, StartRanks
-from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.context import STORE_PATIENCE, Context
 from samebits.cluster.protocol.fleet.layouts import plan_for_one_host
 from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.cluster.protocol.requests import ReadLease, TouchStore, WriteProof
@@ -73,7 +73,7 @@ class Follower:
         return bool(is_heard and self._ping and not self._ping.lacks_store)
 
     @property
-    def _fleet(self) -> int:
+    def fleet(self) -> int:
         return self._fleet_plan.fleet if self._fleet_plan else 0
 
     def follow(self, leader: str, address: str) -> None:
@@ -86,7 +86,7 @@ class Follower:
 
     def unfollow(self) -> None:
         context = self._context
-        if not self._fleet:
+        if not self.fleet:
             self.halt()
         elif self.leaving:  # A host that stays should lead.
             context.left_out_until = max(context.left_out_until, context.now + context.late)
@@ -116,7 +116,7 @@ class Follower:
                 self._led_at = context.now
                 context.silence_limit = message.silence_limit or context.timeout
                 self._warn_at = context.now + 2 * context.timeout
-                goes_on = self._fleet and self._fleet == message.orders.fleet
+                goes_on = self.fleet and self.fleet == message.orders.fleet
                 if message.generation != self._running and not goes_on:
                     self.halt()
                 if message.lacks_store:
@@ -131,7 +131,7 @@ class Follower:
                 context.adopt(given, amended)
                 context.terms = replace(context.terms, given=given)
                 self._begin(plan)
-            case Table() if self._fleet and message.serial.generation == self._running:
+            case Table() if self.fleet and message.serial.generation == self._running:
                 context.actions.append(message)
             case m.Dropped():
                 self.halt(was_dropped=True)
@@ -153,7 +153,7 @@ class Follower:
                 context.finish(verdict)
 
     def on_report(self, report: Report) -> None:
-        if self._fleet and report.seen.generation == self._running:
+        if self.fleet and report.seen.generation == self._running:
             self.tell(report)
 
     def on_difference(self, found: Differed) -> None:
@@ -199,10 +199,12 @@ class Follower:
 
     def advance(self) -> None:
         context = self._context
-        silence = context.now - self._led_at if self._fleet else self.silence
+        silence = context.now - self._led_at if self.fleet else self.silence
         is_alone = silence > context.timeout + 2 * context.beat
-        if is_alone and not self._fleet:
+        if is_alone and not self.fleet:
             self.halt()
+        if self.fleet:  # Its shards are worth waiting out an election for.
+            is_alone = silence > max(self._leavers_patience, context.timeout + 2 * context.beat)
         if self.leaving and (is_alone or self._has_waited_out_its_notice()):
             context.finish(m.Outcome(self.step, self.saved, "stopped"))
         if self._has_ranks and context.now > self._probe_at and not context.asking("lease"):
@@ -224,10 +226,17 @@ class Follower:
         """
         context = self._context
         if self._ping and self._ping.lacks_store and not self._interrupted:
-            self._gives_up_at = min(self._gives_up_at, context.now + context.setup.usable_notice)
+            self._gives_up_at = min(self._gives_up_at, context.now + self._leavers_patience)
         else:
             self._gives_up_at = float("inf")
         return context.now > self._gives_up_at
+
+    @property
+    def _leavers_patience(self) -> float:
+        context = self._context
+        if self.fleet and self._seconds_left() is None and not self._interrupted:
+            return max(context.setup.usable_notice, STORE_PATIENCE * context.timeout)
+        return context.setup.usable_notice
 
     @property
     def _probe_seconds(self) -> float:
@@ -286,7 +295,7 @@ class Follower:
     def _begin(self, plan: GenerationPlan) -> None:
         """A plan for a fleet that has no shape is a new leader's, for the processes that run."""
         goes_on = bool(plan.fleet) and plan.shape is None
-        if goes_on and plan.fleet != self._fleet:
+        if goes_on and plan.fleet != self.fleet:
             return
         if not goes_on:
             self.halt()
@@ -341,7 +350,7 @@ class Follower:
                 seconds_left=self._seconds_left(),
                 script=self._context.script,
                 ran=self._ran,
-                fleet=self._fleet,
+                fleet=self.fleet,
                 write_seconds=self._write_seconds if reaches_store else None,
             )
         )
@@ -349,6 +358,6 @@ class Follower:
     def _seconds_left(self) -> float | None:
         """A fleet's next leader must not count a stated notice from its start again."""
         context, ends = self._context, [self._deadline]
-        if self._fleet and self.leaving and (notice := context.setup.settings.cluster.notice):
+        if self.fleet and self.leaving and (notice := context.setup.settings.cluster.notice):
             ends.append(self._left_at + notice)
         return min((end - context.now for end in ends if end is not None), default=None)

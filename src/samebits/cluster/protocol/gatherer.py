@@ -100,8 +100,11 @@ class Gatherer:
         if context.name in leavers:  # It hands over its shards under another leader.
             self._resign(self.cause, 0.0)
             return
+        if not leavers and self._has_early_leavers():
+            return
+        kept = self.donors | leavers
         if (
-            (not self._owes_a_last_save() and self._ending.release_hosts(self.donors | leavers))
+            (not self._owes_a_last_save() and self._ending.release_hosts(kept))
             or context.name not in membership.members
             or self._admission.in_doubt
             or self._lacks_checkpoint()
@@ -132,8 +135,10 @@ class Gatherer:
             patience = context.timeout
         elif outnumbered:
             patience = context.timeout / 3
+        elif membership.absent:  # One that misses a takeover loses its shards.
+            patience = context.late if self.fleet else 2 * context.beat
         else:
-            patience = 2 * context.beat if membership.absent else 0.0
+            patience = 0.0
         if len(pongs) < needed and quiet > 2 * context.beat:
             self._wait_for(f"{len(pongs)} of the {needed} that the job needs are here.{short}")
         arriving = self._setup.joining and membership.still_arriving(needed)
@@ -159,6 +164,15 @@ class Gatherer:
             return []
         is_sound = found and self._policy.checkpoint(state) == state.latest
         return found if is_sound and has_judges([pong.host for pong in found], state) else []
+
+    def _has_early_leavers(self) -> bool:
+        """Whether some have a fleet's shards, and hosts that could take them may yet call."""
+        context, membership = self._context, self._membership
+        is_early = context.now < membership.last_arrival + context.timeout / 3
+        if not (self.fleet and membership.absent and is_early):
+            return False
+        pongs = (member.pong for member in membership.members.values())
+        return any(pong.leaving and pong.fleet == self.fleet for pong in pongs)
 
     def _owes_a_last_save(self) -> bool:
         """Whether a fleet that has taken its last step may still be there to save it in full."""
@@ -348,10 +362,12 @@ class Gatherer:
             self._policy.on_moved()
             self._begin(begin, recheck or placed.fleet, *past)
 
-        self._log.ask(
-            requests.ReadDigests(plan.step),
-            lambda past: self._log.propose(entry, partial(begin_with, past), afresh=self.gather),
-        )
+        def propose(past: tuple[dict[int, StepRecord], Times]) -> None:
+            called = {pong.host.name for pong in self._survivors()}
+            if called <= {pong.host.name for pong in pongs}:  # or else it is planned again
+                self._log.propose(entry, partial(begin_with, past), afresh=self.gather)
+
+        self._log.ask(requests.ReadDigests(plan.step), propose)
 
     def _wait_for(self, reason: str) -> None:
         if reason != self.waiting_for:

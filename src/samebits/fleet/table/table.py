@@ -15,6 +15,7 @@ from samebits.fleet.table.owners import Owners
 from samebits.fleet.table.saves import Saves, WholeSave
 from samebits.fleet.table.status import Status
 from samebits.fleet.table.steps import Steps, digest_of
+from samebits.optim import quanta
 from samebits.optim.state_shards import shards_of
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
@@ -92,6 +93,17 @@ class FleetTable:
     def is_saving(self) -> bool:
         return bool(self._saves)
 
+    @property
+    def is_handing_over(self) -> bool:
+        leavers = {name for name, view in self._hosts.items() if view.host.is_leaving}
+        return any(x.host in leavers or x.donor in leavers for x in self._owners.of)
+
+    @property
+    def is_closing(self) -> bool:
+        """Whether the next step needs no more passes."""
+        leaves = self._steps.next and self._leaves.tries.get(self._steps.next.id)
+        return bool(leaves and len(leaves.results) == leaves.count)
+
     def set_members(self, hosts: Iterable[FleetHost], now: float) -> None:
         """All hosts that may work now. The log must name them already."""
         views = {}
@@ -131,8 +143,11 @@ class FleetTable:
         except SamebitsError as error:
             self.failure = error
         self._note_leaves(now)  # of any try that has just opened
-        self._leaves.give_out(self._hosts.values(), self.until, now)
-        self._leaves.give_spares(self._hosts.values(), self.until, now)
+        last = self.until
+        if self.step == 0 and quanta.measures(self._spec, 2):  # Step 1 then changes its quanta.
+            last = min(last, 1)
+        self._leaves.give_out(self._hosts.values(), last, now)
+        self._leaves.give_spares(self._hosts.values(), last, now)
         work = self._status.work_by_host(self._saves.wanted())
         self.owing = work.owing
         self._to_drop = self._deadlines.to_drop(self._hosts, self._owners.loads(), work, now)

@@ -315,14 +315,65 @@ def test_a_host_hears_of_each_term_of_quarantine_once():
 
 @pytest.mark.parametrize("is_slow_for_all", [False, True])
 def test_a_leader_with_slow_commits_steps_down_unless_all_hosts_are_as_slow(is_slow_for_all):
-    def slow_down(host, perform):
-        host._perform = lambda request: world.after(1.0, perform, request)
-
     world = training(timeout=8.0)
     leader = world.leader
     for host in world.hosts if is_slow_for_all else [leader]:
-        slow_down(host, host._perform)
+        slow_down_the_store(world, host, 1.0)
     world.run(40)
     assert (world.leader is leader) == is_slow_for_all and restarted(world) <= {leader.name}
     assert fleets(world) == [1] * (2 - is_slow_for_all)
     assert is_slow_for_all or go_on(world, 10) < 10
+
+
+def slow_down_the_store(world, host, seconds):
+    perform = host._perform
+    host._perform = lambda request: world.after(seconds, perform, request)
+
+
+@pytest.mark.parametrize("handover", [0.4, 16.0, 40.0])
+def test_leavers_hand_over_every_shard_though_the_leader_is_among_them(handover):
+    """As on a real fleet, where they called a new leader before enough of the others had."""
+    world = training(8, min_hosts=4)
+    leavers, before = [world.leader, *members(world)[:2]], len(world.acquisitions)
+    world.acquire_seconds = 4 * handover
+    for at, host in enumerate(world.hosts):
+        slow_down_the_store(world, host, 0.0 if host in leavers else 0.3 * at)
+    for host in leavers:
+        host.terminate()
+    assert world.run(100, lambda: all(host.result for host in leavers))
+    go_on(world, 2, seconds=100)
+    assert all(donor for *_, donor in world.acquisitions[before:]), "nothing is rebuilt"
+    assert fleets(world) == [1, 1] and not restarted(world)
+
+
+@pytest.mark.parametrize("fault", [Host.terminate, Host.kill, Host.destroy])
+def test_a_host_that_is_slow_to_read_the_lease_misses_no_takeover(fault):
+    world = training()
+    slow_down_the_store(world, an_owner(world), 4.0)
+    fault(world.leader)
+    go_on(world, 6)
+    assert fleets(world) == [1, 1] and not restarted(world)
+
+
+def test_a_leader_with_a_notice_first_commits_the_step_that_is_closing():
+    world = training()
+    slow_down_the_store(world, leader := world.leader, 0.4)
+    assert world.run(5, lambda: leader.agent._election.leader._monitor.tracker.taken)
+    step = max(world.promises.reached)
+    leader.terminate()
+    assert world.run(30, lambda: leader.result)
+    assert world.promises.generations[-1].checkpoint.step > step
+
+
+def test_a_new_leader_keeps_the_leavers_that_call_before_those_that_stay():
+    world = training(8, min_hosts=4)
+    lost, others, before = world.leader, members(world), len(world.acquisitions)
+    world.acquire_seconds, rebuilt = 16.0, set(lost.ranks.toy.owned)
+    for host in others[:3]:
+        host.terminate()
+    lost.kill()
+    for host in others[4:]:
+        host.pause(1.5)
+    go_on(world, 3, seconds=100)
+    assert {shard for _, shard, _, donor in world.acquisitions[before:] if not donor} == rebuilt
+    assert set(fleets(world)) == {1} and not restarted(world)

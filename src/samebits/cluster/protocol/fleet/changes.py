@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import wrong_hosts
-from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.context import USABLE_NOTICE, Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.fleet.members import Change, FleetMembers, Stay
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
@@ -25,7 +25,7 @@ from samebits.store.log.entries import RunState
 from samebits.trust.authors import steps_of
 
 GRACE_STEPS = 2
-LONGEST_NOTICE = 110.0  # seconds. AWS gives two minutes, and the other clouds less.
+USUAL_NOTICE, LONGEST_NOTICE = 30.0, 110.0  # seconds. AWS gives two minutes, and others 30 s.
 
 
 class Changes:
@@ -125,7 +125,7 @@ class Changes:
         # One that heard of the job's end could end those that were launched with it too soon.
         is_ending = self._tracker.reached >= self._tracker.plan.until
         for name, member in list(membership.members.items()):
-            is_in_time = context.now < self.deadline_of(member)
+            is_in_time = context.now < self._hands_over_until(member)
             is_needed = name in working and name not in released and is_in_time
             if is_needed or name == context.name or (is_ending and not member.pong.leaving):
                 continue
@@ -220,6 +220,22 @@ class Changes:
     def deadline_of(self, member: Member) -> float:
         return max(member.deadline, self._works_until(member))
 
+    def steps_down_by(self, leader: Member) -> float:
+        """A leader with a notice must leave the election time to end before it is killed."""
+        if works_through_notice(leader.pong):
+            return leader.deadline - self._context.late
+        return self._noticed_at(leader) + USABLE_NOTICE * USUAL_NOTICE
+
+    def _noticed_at(self, leaver: Member) -> float:
+        """For one with no stated time."""
+        return leaver.deadline - self._context.setup.usable_notice
+
+    def _hands_over_until(self, member: Member) -> float:
+        """To go early would cost the job as much as to be killed."""
+        if member.pong.seconds_left is not None or not member.pong.leaving:
+            return member.deadline
+        return self._noticed_at(member) + LONGEST_NOTICE
+
     def _works_until(self, member: Member) -> float:
         """A leaver gives its shards away first. To kill it after that costs only its leaf in hand.
 
@@ -229,9 +245,8 @@ class Changes:
             return member.deadline
         if member.pong.interrupted:
             return 0.0
-        noticed_at = member.deadline - self._context.setup.usable_notice
         grace = GRACE_STEPS * self._tracker.table.seconds_of_passes()
-        return noticed_at + min(grace, LONGEST_NOTICE)
+        return self._noticed_at(member) + min(grace, LONGEST_NOTICE)
 
     def _newcomers(self, names: Collection[str]) -> set[str]:
         members = self._membership.members

@@ -53,7 +53,7 @@ class FleetMonitor:
         self._verdict: Verdict | None = None
         self._own_troubles: dict[str, m.Trouble] = {}
         self._stop_after: int | None = None  # the step that was committed when a stop was wanted
-        self._left_at: float | None = None  # when this leader's own notice was first seen
+        self._left: tuple[float, int] | None = None  # the time and step of this leader's notice
         self._tables_at = 0.0
         policy.restarts.on_begin(context.now)
         self._changes.tell_the_table()
@@ -222,10 +222,20 @@ class FleetMonitor:
         if not tracker.stopping and (others := changes.take_in_joiners(state)):
             self._stop_soon(f"{some(others)} joined")
         if (me := self._membership.members.get(context.name)) and me.pong.leaving:
-            # The others' signals may be on their way, and a last save would have to begin again.
-            self._left_at = self._left_at or context.now
-            if context.now >= (me.deadline if tracker.stopping else self._left_at + context.beat):
-                self.steps_down = f"the leader {context.name} is leaving"
+            self._step_down_if_due(me)
+
+    def _step_down_if_due(self, me: Member) -> None:
+        """An election holds up handovers, and has a step's files and a last save written again.
+
+        The others' signals may be on their way too.
+        """
+        context, tracker = self._context, self.tracker
+        left_at, step = self._left = self._left or (context.now, tracker.reached)
+        is_closing = tracker.table.is_closing and tracker.reached == step
+        is_busy = tracker.stopping or is_closing or tracker.table.is_handing_over
+        is_early = context.now < left_at + context.beat
+        if not is_early and (not is_busy or context.now >= self._changes.steps_down_by(me)):
+            self.steps_down = f"the leader {context.name} is leaving"
 
     def _awaits_others(self) -> bool:
         """Whether some hosts stay, though too few. Their processes then wait with them."""
