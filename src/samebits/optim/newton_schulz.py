@@ -75,8 +75,11 @@ def upper_tiles(shape: Sequence[int], height: int) -> list[Tile]:
     return [(strip, slice(strip.start, short)) for strip in strips]
 
 
-def phases(matrix: Array, scratch: Array, height: int) -> list[Phase]:
-    """What orthogonalizes `matrix` in place, in tiles of about that `height` at most."""
+def phases(matrix: Array, scratch: Array, height: int, coarser: int = 1) -> list[Phase]:
+    """What orthogonalizes `matrix` in place, in tiles of about that `height` at most.
+
+    Those that follow no diagonal are so many times `coarser`, for threads of one interpreter.
+    """
     (rows, columns), short = matrix.shape, min(matrix.shape)
     ends = np.cumsum(_scratch_sizes(matrix.shape))
     room, squares, other, gram, polynomial, _ = np.split(scratch, ends)
@@ -107,7 +110,8 @@ def phases(matrix: Array, scratch: Array, height: int) -> list[Phase]:
         left: Array, right: Array, compute: Callable[..., None], tiles: list[Tile], flops: int
     ) -> list[Phase]:
         product = _Product(left, right, room.view(np.float32))
-        to_pack = [(slice(None), j) for j in _cuts(right.shape[1], _AT_ONCE // len(right))]
+        at_once = coarser * _AT_ONCE // len(right)
+        to_pack = [(slice(None), j) for j in _cuts(right.shape[1], at_once)]
         return [
             Phase(product.pack, to_pack, right.size),
             Phase(partial(compute, product), tiles, flops),
@@ -115,7 +119,8 @@ def phases(matrix: Array, scratch: Array, height: int) -> list[Phase]:
 
     strips = [(each, slice(None)) for each in _cuts(rows, _AT_ONCE // columns)]
     upper = upper_tiles(matrix.shape, height)
-    every = [(i, j) for j in _cuts(columns, _ASPECT * height) for i in _cuts(rows, height)]
+    side = coarser * height
+    every = [(i, j) for j in _cuts(columns, _ASPECT * side) for i in _cuts(rows, side)]
     found = [Phase(square_rows, strips, matrix.size), Phase(normalize, strips, matrix.size)]
     x, new = other, matrix
     for iteration in range(muon.ITERATIONS):  # an odd number, so the last X is in `matrix`

@@ -22,6 +22,7 @@ Gradient = Callable[[slice], Array]  # of some of a shard's rows
 
 LARGE_VALUES = 1 << 21  # from which all cores share a matrix
 TILED_SIDE = 256  # under which tiles cost more calls than they save products
+COARSER = 3  # than a rank's tiles, since each holds the interpreter's lock for about 0.3 ms
 LANE_BYTES = 6  # for each value, beside its scratch: the direction, and a rebuild's gradient
 LANES_SHARE = 1 / 8  # of an owner's memory
 
@@ -81,7 +82,7 @@ class Updater:
                 muon.orthogonalize(layer)
                 continue
             scratch = recycling.array((newton_schulz.scratch_elements(layer.shape),), kernels.BF16)
-            for phase in newton_schulz.phases(layer, scratch, TILE_HEIGHT):
+            for phase in newton_schulz.phases(layer, scratch, TILE_HEIGHT, COARSER):
                 tiles = [partial(phase.compute, *tile) for tile in phase.tiles]
                 if _is_large(spec, old.shard):
                     self._on_all_cores(tiles, order)
