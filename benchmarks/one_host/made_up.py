@@ -71,8 +71,9 @@ def sums(shape: tuple[int, ...], value_bytes: float) -> np.ndarray:
 
 
 @cache
-def _coded(shape: tuple[int, ...], value_bytes: float) -> tuple[Part, bytes]:
-    return coding.encode(sums(shape, value_bytes), 0)
+def _coded(shape: tuple[int, ...], value_bytes: float) -> tuple[np.ndarray, Part, bytes]:
+    values = sums(shape, value_bytes)
+    return values, *coding.encode(values, 0)
 
 
 def frame_code(shard: StateShard, value_bytes: float) -> tuple[tuple[Part, ...], list, bytes]:
@@ -81,8 +82,8 @@ def frame_code(shard: StateShard, value_bytes: float) -> tuple[tuple[Part, ...],
     parts, codes, hasher = [], [], xxh3_128()
     for start in range(shard.rows.start, shard.rows.stop, rows):
         stop = min(start + rows, shard.rows.stop)
-        part, code = _coded((stop - start, *shard.shape[1:]), value_bytes)
-        parts.append(replace(part, start=start, stop=stop))
+        values, part, code = _coded((stop - start, *shard.shape[1:]), value_bytes)
+        parts.append(replace(part, start=start, stop=stop, sum=hashes.of_sums(values, start)))
         codes.append(code)
         hasher.update(code)
     return tuple(parts), codes, hasher.digest()
@@ -117,6 +118,12 @@ class Sink(Store):
     def create(self, name: str, parts: Sequence[Buffer], private: bool = False) -> bool:
         time.sleep(sum(len(as_bytes(part)) for part in parts) / STORE_RATE)
         return True
+
+    def replace(self, name: str, data: bytes) -> None:
+        self.create(name, [data])
+
+    def with_patience(self, patience: float) -> Store:
+        return self
 
 
 class SparseStore(Store):

@@ -6,7 +6,7 @@ import pytest
 
 from tests.jobs import ROOT
 
-SMALL = ["model.dim=128", "model.ffn=256", "model.layers=2", "model.vocab=512", "data.seq=64"]
+SMALL = ["model.dim=128", "model.ffn=256", "model.layers=2", "model.vocab=16384", "data.seq=64"]
 
 
 @pytest.mark.slow

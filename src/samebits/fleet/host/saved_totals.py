@@ -4,8 +4,9 @@ Without them, one silent loss has nearly every finished leaf computed again. The
 file that is missing, old or damaged costs only those leaves. See journal/fleet-disk.md.
 """
 
+import threading
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from msgspec import DecodeError, Struct, msgpack
 
@@ -17,6 +18,7 @@ from samebits.store.backends.files import Store
 from samebits.store.log.endings import SAVED_TOTALS
 
 LEAVES_A_HOST = 0.5  # whose frames are at risk, from one save of a total to the next
+LARGE_VALUES = 1 << 25  # past which only one total at a time is read into memory
 _MOST_BYTES = 1 << 40
 
 
@@ -33,6 +35,7 @@ class SavedTotals:
 
     def __init__(self, store: Store) -> None:
         self._store = store.with_patience(0)
+        self._large = threading.Lock()
 
     def write(self, total: Total) -> None:
         frame, code = total.as_frame()
@@ -44,9 +47,13 @@ class SavedTotals:
 
     def add_to(self, totals: Iterable[Total]) -> None:
         for total in totals:
-            if found := self._read(total):
-                with suppress(ChangedFrame):
-                    total.add(*found, "the store")
+            with self._large if total.shard.size > LARGE_VALUES else nullcontext():
+                self._add_to(total)
+
+    def _add_to(self, total: Total) -> None:
+        if found := self._read(total):
+            with suppress(ChangedFrame):
+                total.add(*found, "the store")
 
     def _read(self, total: Total) -> tuple[Frame, memoryview] | None:
         try:
