@@ -7,7 +7,7 @@
 ## One list of reasons
 
 `choice.why_not` lists every obstacle at once, since three of the keys can't be amended and a user shouldn't find them one run at a time. The leader, `plan` and a start all ask it.
-We could have sent the leader's reason in each generation's plan. That changes a message for a line of text, so each launcher asks for itself. It sees the job as it began, and so gives a vague reason if an amendment or a recheck is the cause.
+We could have sent the leader's reason in each generation's plan. That changes a message for a line of text, so each launcher asks for itself. It sees the job as it began, and so gives a vague reason if an amendment or a recheck is the cause. It doesn't ask a dataset class for its fingerprint either, since a failed read would end a job for the sake of a message.
 
 **A wrong guess.** We first priced a replay at the fleet's pace. But a replay saves no sums, so it never takes that step, and a 9B replay runs in stages. `plan` now lays it out separately.
 

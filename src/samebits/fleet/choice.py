@@ -29,6 +29,14 @@ def why_not(
     job: Job, settings: Settings, hosts: Sequence[HostShape], has_checkpoint: bool
 ) -> str | None:
     """What keeps the job from the fleet's step on these hosts, if anything does."""
+    why = known_why_not(job, settings, hosts, has_checkpoint)
+    return why or ("its dataset class has a fingerprint" if RowReader(job).is_stated else None)
+
+
+def known_why_not(
+    job: Job, settings: Settings, hosts: Sequence[HostShape], has_checkpoint: bool
+) -> str | None:
+    """The reasons that can be told without running a user's code, which may fail."""
     if obstacles := list(_obstacles(job, settings, hosts, has_checkpoint)):
         return ", and ".join(obstacles)
     if 2 * sum(map(bool, shapes_for(job.draft, hosts, settings.layout))) <= len(hosts):
@@ -67,8 +75,6 @@ def _obstacles(
         yield "it lacks checkpoint.sums = true"
     elif not (spec.uncapped_sums or is_saved):
         yield "an earlier release's sums can't be streamed before the first checkpoint"
-    elif RowReader(job).is_stated:
-        yield "its dataset class has a fingerprint"
     if (wishes.stages or 1) > 1 or any(host.ranks < (wishes.tp or 1) for host in hosts):
         yield "[layout] spreads a replica over several hosts"
     if job.held_out is not None or job.held_out_sets:

@@ -23,7 +23,7 @@ from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.config import Settings
 from samebits.data.in_script import RowServer
 from samebits.errors import Refused, SamebitsError, Unavailable
-from samebits.fleet.choice import why_not
+from samebits.fleet.choice import known_why_not
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.store import Store, open_store
@@ -220,8 +220,8 @@ def _run_agents(
 def _why_no_fleet(launch: Launch, plan: GenerationPlan) -> str:
     if plan.fleet or len(plan.hosts) == 1:
         return ""
-    why = why_not(launch.job, launch.settings, host_shapes(plan.hosts), bool(plan.checkpoint))
-    return why or "of a recheck, an amendment, another host's settings or too few large hosts"
+    why = known_why_not(launch.job, launch.settings, host_shapes(plan.hosts), bool(plan.checkpoint))
+    return why or "of a recheck, an amendment, a dataset's fingerprint or the other hosts"
 
 
 class _Launcher:
