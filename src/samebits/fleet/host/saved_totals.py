@@ -6,7 +6,7 @@ file that is missing, old or damaged costs only those leaves. See journal/fleet-
 
 import threading
 from collections.abc import Iterable
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 
 from msgspec import DecodeError, Struct, msgpack
 
@@ -18,7 +18,6 @@ from samebits.store.backends.files import Store
 from samebits.store.log.endings import SAVED_TOTALS
 
 LEAVES_A_HOST = 0.5  # whose frames are at risk, from one save of a total to the next
-LARGE_VALUES = 1 << 25  # past which only one total at a time is read into memory
 _MOST_BYTES = 1 << 40
 
 
@@ -35,7 +34,7 @@ class SavedTotals:
 
     def __init__(self, store: Store) -> None:
         self._store = store.with_patience(0)
-        self._large = threading.Lock()
+        self._reading = threading.Lock()  # A host may have memory for only one file.
 
     def write(self, total: Total) -> None:
         frame, code = total.as_frame()
@@ -47,13 +46,18 @@ class SavedTotals:
 
     def add_to(self, totals: Iterable[Total]) -> None:
         for total in totals:
-            with self._large if total.shard.size > LARGE_VALUES else nullcontext():
-                self._add_to(total)
+            if self._exists(total):
+                with self._reading, suppress(ChangedFrame):
+                    self._add_to(total)
+
+    def _exists(self, total: Total) -> bool:
+        with suppress(SamebitsError):
+            return bool(self._store.size(_name(total)))
+        return False
 
     def _add_to(self, total: Total) -> None:
         if found := self._read(total):
-            with suppress(ChangedFrame):
-                total.add(*found, "the store")
+            total.add(*found, "the store")
 
     def _read(self, total: Total) -> tuple[Frame, memoryview] | None:
         try:
