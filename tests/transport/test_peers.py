@@ -3,6 +3,7 @@
 import os
 import socket
 import threading
+import weakref
 from contextlib import ExitStack, suppress
 
 import pytest
@@ -423,3 +424,16 @@ def test_an_asker_that_stops_in_its_turn_holds_up_no_other(fleet, monkeypatch, f
         fleet.hosts["owner"].set_members({"b": fleet.members["b"]})
     fleet.wait(other)
     assert other == [(b"", bytes(2 * MIB))] and stuck in ([], [FAILED])
+
+
+def test_an_idle_link_keeps_no_payload(fleet):
+    def on_request(host, header, payload, answer):
+        payloads.append(weakref.ref(payload))
+        answer(b"", [])
+
+    payloads = []
+    fleet.add("a")
+    fleet.add("b", on_request=on_request)
+    fleet.introduce()
+    fleet.wait(fleet.ask("a", "b", parts=[bytes(1000)]))
+    assert [each() for each in payloads] == [None]

@@ -232,6 +232,7 @@ class Link:
                 yield from incoming.decrypt_payload(header, parts)
                 self.receiving_seconds += time.perf_counter() - began
             arrived()
+            del parts, arrived  # Each of hundreds of idle links would keep its last payload.
 
     def _ready(self, events: int) -> None:
         if events & select.EPOLLOUT:
