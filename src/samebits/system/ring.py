@@ -44,12 +44,20 @@ class Ring:
             self._counts.add(_READ, count)
             out = out[count:]
 
-    def send(self, message: object, begun: Callable[[], object] = bool) -> None:
-        """`begun` is called when the ring has the start of the message, which may outgrow it."""
+    def send(self, message: object, wake: Callable[[], object] = bool, more: bytes = b"") -> None:
+        """Writes the message, and then `more`. `wake` is called once the reader is needed.
+
+        That is at the end if they fit, since a reader that came sooner would sleep again.
+        """
         pickled = pickle.dumps(message)
-        self.write(len(pickled).to_bytes(_LENGTH_BYTES, "little"))
-        begun()
-        self.write(pickled)
+        room = len(self._memory) // 2
+        head = len(pickled).to_bytes(_LENGTH_BYTES, "little") + pickled
+        fitting = max(room - len(head), 0)
+        self.write(head[:room])
+        self.write(memoryview(more)[:fitting])
+        wake()
+        self.write(head[room:])
+        self.write(memoryview(more)[fitting:])
 
     def receive(self) -> Any:
         return pickle.loads(self._read(int.from_bytes(self._read(_LENGTH_BYTES), "little")))

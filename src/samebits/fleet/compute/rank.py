@@ -139,5 +139,4 @@ class ComputeRank:
         return math.isfinite(result.loss) and not self._stream.flags & quanta.NOT_FINITE
 
     def _send(self, message: Piece | Ended, code: bytes = b"") -> None:
-        self._own.pieces.send(message, partial(self._counters.add, NEWS))
-        self._own.pieces.write(code)
+        self._own.pieces.send(message, partial(self._counters.add, NEWS), code)

@@ -77,7 +77,8 @@ class State:
             if hashers:
                 total += digest.of_blocks(stretch, arrays)
             for later, hasher in enumerate(hashers):
-                hasher.add(self._weights(arrays, later))
+                # Whoever reads them rounds them again, with a check, and must get this hash.
+                hasher.add(self._weights(arrays, later, is_checked=index == 0))
         if hashers:
             first, second = (x.finish(self.quanta(later)) for later, x in enumerate(hashers))
             self.hashes = Hashes(total.tobytes(), (first, second))
@@ -131,14 +132,15 @@ class State:
             weights[rows] = some
         return weights
 
-    def _weights(self, arrays: Sequence[Array], later: int) -> Array:
+    def _weights(self, arrays: Sequence[Array], later: int, is_checked: bool = True) -> Array:
         info = self.shard.info
         source = optimizer.weights_read(self._spec, info, arrays, later)
         if not info.downcast:
             return source
         rounded = recycling.array(source.shape, info.copy_dtype)
         kernels.convert(rounded, source)
-        check_rounding(rounded, source, "This host", info.name)
+        if is_checked:
+            check_rounding(rounded, source, "This host", info.name)
         return rounded
 
     def _arrays_of(self, stretch: BlockRun) -> list[Array]:
