@@ -60,3 +60,8 @@ A fleet's leader now does that on its timer, or when the log or the number of ho
 - A store that lost every increment would have had a new generation and a full save for ever. A second loss before any increment now counts as a failure of the store.
 - Backups hid a host whose ranks hung, so it stayed in the fleet and computed nothing.
 - The last step is an increment before it is a full save, and idle hosts were told at once that the job had finished. A launcher ends its other hosts a time-out after that.
+
+## Switched on
+
+The step went on for all jobs that it serves once the outside check had broken no promise. [fleet-restarts.md](fleet-restarts.md) has what still ended a fleet then, and
+[fleet-leavers.md](fleet-leavers.md) what a notice cost on real hosts. Both outdate parts of this page: a joiner's failed self-test, and a leader that steps down at its notice.

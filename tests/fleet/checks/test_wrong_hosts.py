@@ -5,7 +5,7 @@ import sys
 import pytest
 
 import samebits
-from samebits.store.log.entries import Members
+from samebits.store.log.entries import Members, Redone
 from tests.cluster.real import CONFIG, kill, reference_digest, session
 from tests.fleet.real import DELAYED, FleetRun
 
@@ -218,6 +218,24 @@ def test_the_wrong_steps_of_a_host_that_has_left_are_redone_or_never_cleared(fle
 def test_an_heir_that_gets_other_sums_has_the_earlier_steps_rechecked(fleet):
     leaves_after_a_wrong_step(fleet, "backward", halts=True)
     assert fleet.state.checks.faults and not fleet.wrong_steps
+
+
+def test_an_owner_whose_total_fails_its_check_has_its_earlier_updates_rechecked(fleet):
+    fleet.begin_on("abcd")
+    fleet.clears(3)
+    bad = next(name for name in "abcd" if name != fleet.leader)
+    fleet.infect(bad, "update unchecked")
+    fleet.wait(lambda: fleet.wrong_steps, "a wrong step")
+    fleet.infect(bad, "update reduction unchecked")
+    fleet.wait(lambda: fleet.state.checks.faults, "a void")
+    assert disputed(fleet)[0].doubted == (bad,)
+    fleet.kill(bad)
+    fleet.takes_steps(5)
+    assert not fleet.wrong_steps
+
+
+def disputed(fleet):
+    return [each.disputed for each in fleet.entries(Redone) if each.disputed]
 
 
 def test_two_hosts_stop_and_keep_no_doubtful_step(fleet):

@@ -15,6 +15,7 @@ from samebits.fleet.compute.memory import ComputeMemory
 from samebits.fleet.compute.rank import fork_ranks
 from samebits.fleet.host.acquire import ChainDamaged, MissedHash
 from samebits.fleet.host.process import HostProcess, Identity
+from samebits.fleet.host.totals import WrongSums
 from samebits.fleet.messages import Table
 from samebits.job import Job
 from samebits.store import Store
@@ -101,6 +102,8 @@ def _trouble(context: FleetContext, who: str, error: BaseException) -> Trouble:
         return Trouble(generation, "damaged", failure, error.loaded)
     if isinstance(error, MissedHash):
         return Trouble(generation, "error", failure, error.step, missed_hash=True)
+    if isinstance(error, WrongSums):
+        return Trouble(generation, "error", failure, wrong_sums=True)
     return Trouble(
         generation, "error", failure, miscomputed=isinstance(error, selftest.WrongAnswer)
     )

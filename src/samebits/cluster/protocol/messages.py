@@ -140,6 +140,7 @@ class Trouble(Struct, frozen=True, tag=True):
     A `shared` trouble is with a total over all ranks, so all have it, whichever caused it.
     A rank that `miscomputed` got a known answer wrong, as in its self-test.
     An heir with a `missed_hash` rebuilt other bits than those of the committed `step`.
+    An owner with `wrong_sums` has a total that doesn't match its frames.
     """
 
     generation: int
@@ -150,6 +151,7 @@ class Trouble(Struct, frozen=True, tag=True):
     shared: bool = False
     miscomputed: bool = False
     missed_hash: bool = False
+    wrong_sums: bool = False
 
     @property
     def is_wrong_result(self) -> bool:

@@ -12,6 +12,7 @@ from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
+from samebits.cluster.protocol.fleet.takeover import wrong_results
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.cluster.protocol.juries import Jury, Turns, machines_in
 from samebits.cluster.protocol.log_writer import LogWriter
@@ -246,6 +247,12 @@ class Referee:
         if isinstance(failure, DifferentSums) and state.current:
             redo = _redo_by(plan, state.step + 1, str(failure))
             return replace(redo, doubted=tuple(sorted(state.current.workers)))
+        pongs = [member.pong for member in self._membership.members.values()]
+        for name, trouble in wrong_results(plan.fleet, pongs).items() if plan.fleet else ():
+            if trouble.wrong_sums:
+                hostname = self._membership.members[name].pong.host.hostname
+                redo = Dispute(state.step + 1, trouble.failure.text, ((name, hostname),))
+                return replace(redo, doubted=(hostname,))
         for trouble in self._troubles_in(tracker):
             if trouble.kind == "kept leaf" and plan.kept_leaves:
                 redo = _redo_by(plan, state.step + 1, trouble.failure.text)

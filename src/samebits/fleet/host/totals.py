@@ -27,6 +27,10 @@ class ChangedFrame(Diverged):
     """A payload hasn't its frame's checksum. The total is as it was."""
 
 
+class WrongSums(Diverged):
+    """The host has added or held sums wrongly, and so may have spoiled earlier updates too."""
+
+
 class Total:
     """Any thread may use it. `leaves` has a bit for each leaf of which it has every term."""
 
@@ -153,7 +157,7 @@ class Total:
         return None
 
     def _changed(self) -> Diverged:
-        return Diverged(
+        return WrongSums(
             f"This host's sums of {self.shard.info.name} in step {self.id.step} are not those of "
             "the frames that it was sent. Nothing of that step was committed. If this happens "
             "again, test that host's memory and processor."

@@ -16,6 +16,7 @@ from tests.cluster.protocol.fleet.scenes import (
     training,
 )
 from tests.cluster.simulation import schedules
+from tests.cluster.simulation.fleet_hosts import OwningHost
 from tests.cluster.simulation.scenes import TIMEOUT, errors, members, names, pick, roles
 from tests.cluster.simulation.world import Host
 
@@ -275,12 +276,16 @@ def test_a_leaver_with_no_stated_time_hands_over_and_then_works_for_two_steps(ro
 
 def test_leavers_that_fall_silent_are_not_taken_for_a_larger_side():
     world = training(5, notice=60.0)
+    for host in world.hosts:
+        host.ranks.toy.leaf_seconds = 10.0
+    world.run(1)
     for host in (leavers := members(world)[:3]):
         host.terminate()
     world.run(3)
+    assert not any(host.result for host in leavers)
     for host in leavers:
         host.destroy()
-    go_on(world, 12)
+    go_on(world, 2, seconds=100)
     assert fleets(world) == [1]
 
 
@@ -331,10 +336,14 @@ def slow_down_the_store(world, host, seconds):
 
 
 @pytest.mark.parametrize("handover", [0.4, 16.0, 40.0])
-def test_leavers_hand_over_every_shard_though_the_leader_is_among_them(handover):
-    """As on a real fleet, where they called a new leader before enough of the others had."""
+def test_leavers_hand_over_every_shard_though_the_leader_is_among_them(handover, monkeypatch):
+    def settle(host, shard, owned, step, real=OwningHost._settle):
+        assert owned.step is not None, "a shard is rebuilt from the store"
+        real(host, shard, owned, step)
+
     world = training(8, min_hosts=4)
-    leavers, before = [world.leader, *members(world)[:2]], len(world.acquisitions)
+    leavers = [world.leader, *[x for x in members(world) if x.ranks.toy.owned][:2]]
+    monkeypatch.setattr(OwningHost, "_settle", settle)
     world.acquire_seconds = 4 * handover
     for at, host in enumerate(world.hosts):
         slow_down_the_store(world, host, 0.0 if host in leavers else 0.3 * at)
@@ -342,7 +351,6 @@ def test_leavers_hand_over_every_shard_though_the_leader_is_among_them(handover)
         host.terminate()
     assert world.run(100, lambda: all(host.result for host in leavers))
     go_on(world, 2, seconds=100)
-    assert all(donor for *_, donor in world.acquisitions[before:]), "nothing is rebuilt"
     assert fleets(world) == [1, 1] and not restarted(world)
 
 
@@ -357,8 +365,10 @@ def test_a_host_that_is_slow_to_read_the_lease_misses_no_takeover(fault):
 
 def test_a_leader_with_a_notice_first_commits_the_step_that_is_closing():
     world = training()
-    slow_down_the_store(world, leader := world.leader, 0.4)
-    assert world.run(5, lambda: leader.agent._election.leader._monitor.tracker.taken)
+    leader, toy = world.leader, an_owner(world).ranks.toy
+    toy.is_stuck = True
+    world.run(2)
+    world.after(5, setattr, toy, "is_stuck", False)
     step = max(world.promises.reached)
     leader.terminate()
     assert world.run(30, lambda: leader.result)

@@ -100,6 +100,7 @@ class FleetMonitor:
     def on_lost_file(self, failure: m.Failure) -> bool:
         """The next generation has every file written again, after a full save.
 
+        Its cause tells the user. So a leader whose successor has swept the file blames no store.
         Returns False if that has just been tried, or can't help.
         """
         tracker = self.tracker
@@ -107,7 +108,6 @@ class FleetMonitor:
         is_lost = failure.exit_code == Unavailable.exit_code
         if is_lost and self.running and not (tracker.has_lost_a_file or tracker.is_broken):
             tracker.is_broken = True
-            self._membership.tell_all(m.Notice(f"{failure.text} A full save follows."))
             self._end(f"the store had lost a file: {failure.text}", keeps_the_fleet=True)
             return True
         tracker.failure = None if is_lost else failure
