@@ -8,6 +8,7 @@ import time
 from functools import partialmethod
 from pathlib import Path
 from types import FunctionType
+from unittest import mock
 
 from msgspec.structs import replace
 
@@ -97,15 +98,19 @@ def lean_shapes(config):
     """Each host of a fleet saves memory in ways of its own, so it keeps much on its local disk."""
     from samebits.fleet import choice
     from samebits.fleet.choose_shape import ALL_BLOCKS
-    from samebits.fleet.host import state
+    from samebits.fleet.host import memory
+    from samebits.fleet.host.saved_totals import SavedTotals
 
     def choose_shape(*arguments, real=choice.choose_shape):
         shape, pick = real(*arguments), random.choice
         lean = {"copies": pick([1, 2]), "recompute": pick([0.0, 0.5, ALL_BLOCKS, 1.25])}
         lean |= {"spool_bytes": pick([20_000, 200_000]), "owner_bytes": pick([0, 0, 1 << 30])}
+        lean |= {"disk_bytes": pick([0, shape.disk_bytes])}
         return replace(shape, attention_bytes=pick([0, 4096]), **lean)
 
-    choice.choose_shape, state.LEAST_FILE_BYTES = choose_shape, 1 << 14
+    mock.patch.object(memory, "LEAST_FILE_BYTES", 1 << 14).start()  # It fails if that has moved.
+    choice.choose_shape = choose_shape
+    _count_calls(SavedTotals, "write", "saved totals", config)
 
 
 def wrong_clocks(_):
