@@ -17,6 +17,7 @@ from tests.promises.bad import illness
 LEAF_SECONDS, FLEET_LEAF_SECONDS = 0.25, 0.03
 SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 7.0
 ALL_UPDATES_SECONDS = 16.0  # of a step, on one host
+SLOW_OWNER = 3  # times as slow
 TERMS_A_LEAF = 25
 SHARD_SECONDS, BACKUP_SECONDS = 0.2, 1.5
 EVALUATION_SECONDS, UPDATE_SECONDS = 18.0, 1.0
@@ -81,17 +82,38 @@ def unhurried(_):
     Stream.begin_leaf = begin_slowly
 
 
-def dear_updates(_):
-    """A fleet's owner updates one shard at a time, so slowly that a rebuild outlasts a time-out."""
+def dear_updates(config):
+    """A fleet's owner updates one shard at a time, so slowly that a rebuild outlasts a time-out.
+
+    The host whose session the file `slow` names takes far longer still.
+    """
     from samebits.fleet.host.update import Updater
 
     def update_slowly(updater, spec, old, *more, real=Updater.updated, **named):
         values = sum(each.real_size for each in spec.graph.parameters)
+        is_slow = illness(Path(config).with_name("slow")) == str(os.getsid(0))
         with core:
-            time.sleep(ALL_UPDATES_SECONDS * old.shard.size / values)
+            time.sleep(
+                (SLOW_OWNER if is_slow else 1) * ALL_UPDATES_SECONDS * old.shard.size / values
+            )
         return real(updater, spec, old, *more, **named)
 
     core, Updater.updated = threading.Lock(), update_slowly
+
+
+def slow_store(_):
+    """A host writes or reads two shards at a time, and each takes a while."""
+    from samebits.store import Store
+
+    def call_slowly(store, call, name, *arguments, **named):
+        if name.endswith(".shard"):
+            with lanes:
+                time.sleep(2 * SHARD_SECONDS)
+        return call(store, name, *arguments, **named)
+
+    lanes = threading.Semaphore(2)
+    for name in "create", "read_into":
+        setattr(Store, name, partialmethod(call_slowly, getattr(Store, name)))
 
 
 def lean_shapes(config):

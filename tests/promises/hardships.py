@@ -27,7 +27,13 @@ GOOGLES_NOTICE, GUESTS, STEPS_A_GUEST = 30, 10, 150
 class Hardships(Outliving, Steering):
     rounds = ("strike_twice", "strike_twice", "strike_twice", "lose_all_but_one", "lose_packets")
     rounds += ("cut_paths", "announce", "steer_in_a_change", "restore_live", "wake_the_old_leader")
-    rounds += ("delay_packets", "limit_memory", "starve_paths", "lose_power")
+    rounds += (
+        "delay_packets",
+        "limit_memory",
+        "starve_paths",
+        "lose_power",
+        "notify_the_leader_too",
+    )
 
     def __init__(self, folder, seed, store, timeout, large=None):
         super().__init__(folder, seed, store, timeout, large)
@@ -103,6 +109,18 @@ class Hardships(Outliving, Steering):
         file.unlink()
         self._calm(least=MANY)
         self._dismiss(self.running("host")[MACHINES:])
+
+    def _notify_the_leader_too(self):
+        """With `dear_updates`, one of the heirs is slow too. That must not cost it its place."""
+
+        def strike(leader, other, slow, _):
+            (file := self.folder / "slow").write_text(str(slow.pid))
+            self._notify(leader, other)
+            self._goes_on("notices and a slow heir")
+            file.unlink()
+            return leader, other
+
+        self._spare(strike)
 
     def _ask(self, name, *more):
         with self._reading:
