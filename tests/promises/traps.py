@@ -50,7 +50,7 @@ def lay(folder):
     before(FileWriter, "write_sums", "an increment")
     before(acquire.Rebuilder, "rebuild", "a rebuild")
     before(acquire, "hand_over", "a hand-over")
-    before(acquire, "take_over", "an inheritance")
+    before(acquire, "take_states", "an inheritance")
     # These are the leader's.
     before(FleetMonitor, "__init__", "a takeover")  # Its generation is in the log.
     before(FleetMonitor, "on_members", "a change's entry")  # which is in the log too
