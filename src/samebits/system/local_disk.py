@@ -5,14 +5,19 @@ import os
 import re
 import shutil
 import tempfile
+import threading
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
+from typing import TypeVar
 
 from samebits.errors import Unavailable
 from samebits.system import pages
+
+Result = TypeVar("Result")
 
 # Not tmpfs, whose pages can't be dropped, and nothing that crosses a network.
 LOCAL_KINDS = frozenset({"ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "overlay"})
@@ -36,6 +41,20 @@ def unnamed_file() -> int | None:
         with suppress(OSError), tempfile.TemporaryFile(dir=name) as file:
             return os.dup(file.fileno())
     return None
+
+
+def aside(work: Callable[[], Result]) -> Future[Result]:
+    """Begins work that may wait for a disk for ever, on a thread that holds up no exit."""
+
+    def settle() -> None:
+        try:
+            future.set_result(work())
+        except Exception as error:
+            future.set_exception(error)
+
+    future = Future[Result]()
+    threading.Thread(target=settle, name="disk", daemon=True).start()
+    return future
 
 
 class SpillFile:

@@ -8,14 +8,14 @@ import math
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from xxhash import xxh3_128_digest
 
 from samebits.errors import Unavailable
-from samebits.system.local_disk import LEFT_FREE, SpillFile
+from samebits.system.local_disk import LEFT_FREE, SpillFile, aside
 
 Bytes = bytes | bytearray | memoryview
 Result = TypeVar("Result")
@@ -86,7 +86,7 @@ class Spool:
         self._segment: _Segment | None = None
         self._writing = threading.Lock()
         self._rests_until = self._behind = 0.0
-        self._overdue: threading.Thread | None = None
+        self._overdue: Future[Any] | None = None
 
     @property
     def room_on_disk(self) -> int:
@@ -135,14 +135,11 @@ class Spool:
 
     def _in_time(self, work: Callable[[], Result], nbytes: int) -> Result:
         """Raises `TimeoutError` if it takes too long, and until work that did has ended."""
-        if self._overdue and self._overdue.is_alive():
+        if self._overdue and not self._overdue.done():
             raise TimeoutError
-        future, due = Future[Result](), time.monotonic() + LATENCY + nbytes / LEAST_RATE
-        thread = threading.Thread(target=_settle, args=(future, work), name="disk", daemon=True)
-        thread.start()
-        thread.join(due + PATIENCE - self._behind - time.monotonic())
-        if not future.done():
-            self._overdue, self._behind = thread, 0.0
+        due, future = time.monotonic() + LATENCY + nbytes / LEAST_RATE, aside(work)
+        if wait([future], due + PATIENCE - self._behind - time.monotonic()).not_done:
+            self._overdue, self._behind = future, 0.0
             self._rest(SLOW_REST_SECONDS)
             raise TimeoutError
         self._behind = min(max(self._behind + time.monotonic() - due, 0.0), PATIENCE)
@@ -151,13 +148,6 @@ class Spool:
     def _rest(self, seconds: float) -> None:
         self._segment = None
         self._rests_until = max(self._rests_until, time.monotonic() + seconds)
-
-
-def _settle(future: Future[Result], work: Callable[[], Result]) -> None:
-    try:
-        future.set_result(work())
-    except Exception as error:
-        future.set_exception(error)
 
 
 def _append(file: SpillFile, data: Bytes) -> range | None:

@@ -3,6 +3,7 @@
 import math
 import time
 import weakref
+from concurrent.futures import Future, wait
 from contextlib import suppress
 
 import numpy as np
@@ -10,10 +11,12 @@ import numpy as np
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.fleet.host.coded_sums import CodedSums
-from samebits.system import disk_arrays, recycling
+from samebits.system import disk_arrays, local_disk, machine, recycling
 
 LEAST_FILE_BYTES = 1 << 20
 DISK_SECONDS = 1.0  # for spooled frames to make room
+# A disk that makes no file in so long is passed over, but only if memory has this much to spare.
+HUNG_SECONDS, SPARE_BYTES = 5.0, 1 << 30
 # Bytes a value, in both open steps. A coded total has about 1.1, and 2.3 in a run's first steps.
 PLAIN_TOTALS, CODED_TOTALS = 8, 3
 
@@ -31,6 +34,7 @@ class Memory:
         # One operation on a dict needs no lock.
         self._in_memory: dict[object, int] = {}
         self._in_files: dict[object, int] = {}
+        self._overdue: Future[Array] | None = None
 
     @property
     def on_disk(self) -> int:
@@ -52,8 +56,26 @@ class Memory:
         for pause in (0, DISK_SECONDS) if nbytes > self._room() else ():
             time.sleep(pause)
             with suppress(Refused):  # Without room on a disk, memory is the only hope.
-                return _counted(disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0], self._in_files)
+                if (array := self._in_a_file(nbytes)) is None:
+                    break
+                return _counted(array, self._in_files)
         return _counted(recycling.empty(nbytes)[:], self._in_memory)
+
+    def _in_a_file(self, nbytes: int) -> Array | None:
+        """None if the disk hangs, and memory can do without it."""
+
+        def fits_in_memory() -> bool:
+            return machine.available_memory() > nbytes + SPARE_BYTES
+
+        if (overdue := self._overdue) and not overdue.done() and fits_in_memory():
+            return None
+        self._overdue = None
+        made = local_disk.aside(lambda: disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0])
+        while wait([made], HUNG_SECONDS).not_done:
+            if fits_in_memory():
+                self._overdue = made
+                return None
+        return made.result()
 
     def _room(self) -> int:
         in_states = sum(self._in_memory.copy().values())
