@@ -387,3 +387,16 @@ def test_a_new_leader_keeps_the_leavers_that_call_before_those_that_stay():
     go_on(world, 3, seconds=100)
     assert {shard for _, shard, _, donor in world.acquisitions[before:] if not donor} == rebuilt
     assert set(fleets(world)) == {1} and not restarted(world)
+
+
+def test_a_host_that_misses_a_takeover_keeps_its_processes():
+    world = training()
+    for host in world.hosts:
+        host.ranks.toy.leaf_seconds = 10.0
+    world.run(1)
+    (late := an_owner(world)).pause(5, ranks_too=False)
+    world.leader.kill()
+    go_on(world, 3, seconds=100)
+    assert late.name not in {x.name for x in world.promises.generations[-1].hosts if x.address}
+    assert late.name in world.promises.at_work and late.ranks.toy.owned
+    assert fleets(world) == [1, 1] and not restarted(world)

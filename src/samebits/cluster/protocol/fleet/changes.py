@@ -183,6 +183,9 @@ class Changes:
         members.joining = {
             name: stay for name, stay in members.joining.items() if name in self._membership.members
         }
+        for member in self._membership.members.values():
+            if self.may_take_back(member.pong):
+                members.take_back(member.pong.host)
         if members.joining or context.asking("layout") or not (pongs := self._candidates()):
             return []
         if others := [x.host.name for x in pongs if self._needs_a_generation(x, state)]:
@@ -196,6 +199,10 @@ class Changes:
             context.ask(ChooseLayout(choice), partial(self._on_shapes, joiners))
         return []
 
+    def may_take_back(self, pong: m.Pong) -> bool:
+        """With its processes, and so with its weights and its frames."""
+        return self._members.is_only_late(pong) and pong.host.name not in self._policy.quarantine
+
     def on_logged(self, change: Change, state: RunState) -> None:
         members, tracker = self._members, self._tracker
         members.on_logged(change)
@@ -203,7 +210,7 @@ class Changes:
         tracker.strangers.update(
             name
             for name in change.joiners
-            if not steps_of(state, [change.stays[name].peer.hostname])
+            if change.stays[name].shape and not steps_of(state, [change.stays[name].peer.hostname])
         )
         tracker.strangers -= {
             name

@@ -50,6 +50,7 @@ class FleetMembers:
             self._named[peer.name] = stay
         self.working = {name: stay for name, stay in self._named.items() if stay.peer.address}
         self.joining: dict[str, Stay] = {}
+        self._missed = self._named.keys() - self.working.keys()  # this leader's takeover
         self._causes: list[str] = []  # of the changes that the log lacks
 
     @property
@@ -79,6 +80,16 @@ class FleetMembers:
         """What a working host has said since it was told to begin."""
         pong = self._membership.members[name].pong
         return pong if pong.serial > self.working[name].begun_at_ping else None
+
+    def is_only_late(self, pong: m.Pong) -> bool:
+        """Whether it has missed the takeover, but is still named and has the fleet's processes."""
+        plan, name = self._begin.plan, pong.host.name
+        is_sound = pong.fleet == plan.fleet and not (pong.trouble or pong.leaving)
+        return is_sound and name in self._missed and name in self._named
+
+    def take_back(self, peer: Peer) -> None:
+        stay = self._named[peer.name]
+        self.joining[peer.name] = Stay(peer, stay.ranks, stay.threads)
 
     def is_alone_on_its_machine(self, name: str) -> bool:
         hostnames = {each: stay.peer.hostname for each, stay in self._named.items()}
@@ -131,6 +142,7 @@ class FleetMembers:
         del self._causes[: change.causes]
         for name in change.joiners:
             self.joining.pop(name, None)
+            self._missed.discard(name)
             self.working[name] = change.stays[name]
 
     def _expired(self, step: int) -> list[str]:

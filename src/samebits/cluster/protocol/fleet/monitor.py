@@ -304,7 +304,8 @@ class FleetMonitor:
         if context.now >= self._tables_at:
             self._tables_at, names = context.now + context.beat, list(working)
             for name, member in self._membership.members.items():
-                if member.pong.fleet and name not in working:
+                is_idle = member.pong.fleet and name not in working
+                if is_idle and not self._changes.may_take_back(member.pong):
                     self._membership.tell(name, m.Dropped())
         for name in names:
             self._membership.tell(name, table.table_for(name))
