@@ -5,6 +5,7 @@ import pytest
 from samebits.cluster.protocol import gatherer
 from samebits.cluster.protocol.fleet import members
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
+from samebits.fleet.table.table import FleetTable
 from samebits.store.log import rules
 from samebits.store.log.entries import Checkpoint
 from tests.cluster.simulation import fleets
@@ -31,6 +32,13 @@ def test_a_seed_gives_one_history():
 
 
 def a_lost_host_is_forgotten_a_step_early(patch):
+    """The table would fail on the rows of an unnamed host, before the log's check could."""
+
+    def take_whole_step(table, names, now, real=FleetTable.take_whole_step):
+        results = (each for x in table._leaves.tries.values() for each in x.results.values())
+        return real(table, [*dict.fromkeys([*names, *(name for name, _ in results)])], now)
+
+    patch(FleetTable, "take_whole_step", take_whole_step)
     patch(members, "OPEN_STEPS", 1)
 
 
