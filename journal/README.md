@@ -179,6 +179,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The fleet's messages and its entry in the log](fleet-messages.md)
 - [A fleet's host process: its outbox, its working copies and its reports](fleet-host.md)
 - [A fleet's owner: states that never change, checked totals, and the first base](fleet-owner.md)
+- [What a fleet's host does beside its passes, and what a silent loss costs](fleet-cpu.md)
 - [Streaming a leaf, and fitting 9B on one host](fleet-leaves.md)
 - [A host needs only the run and its data](a-host-needs-only-the-run.md)
 - [Stored verdicts, and juries](stored-verdicts.md)

@@ -191,6 +191,7 @@ class Rebuilder:
     def _base(self, shard: StateShard, chain: Chain, is_kept: bool) -> State:
         def read(store: Store, file: Shard, wanted: Mapping[int, Sequence[Buffer]]) -> None:
             """Each block has its own check. The header's takes two requests, to explain damage."""
+            self._workers.reads.wait_until_idle()  # Cores wait for those increments.
             try:
                 read_located(store, file, [x for x in located(file) if x[1].id in wanted], wanted)
             except Damaged:
