@@ -33,7 +33,7 @@ Owners take frames of both open steps, even before they have the state, so that 
 - A disk that gave back wrong bytes was at first used on, and its test took 39 s where the others took under 23 (M). Now it is used no more.
 - An owner took a wrong checksum for `Diverged`, which ended the fleet and left out the owner for its sender's flip. Now it answers `Later`.
 
-Frames get 8 GB of the disk, and differences 4 GB.
+Frames got 8 GB of the disk, and differences 4 GB. [fleet-disk.md](fleet-disk.md) has what came later, and the hashes' real cost.
 
 ## Weights are versions and routes
 

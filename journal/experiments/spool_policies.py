@@ -140,19 +140,18 @@ def share(seed, count, rows, way, room, every, rate, kernels):
 
 
 WAYS = [  # GB of disk for frames, and any leaves of each host from one saved total to the next
+    ("drop the newest", 0, 0),
+    ("drop the newest", 8, 0),
+    ("whole leaves", 8, 0),
+    ("drop the oldest", 8, 0),
+    ("drop the newest", 12, 0),
+    ("drop the newest", math.inf, 0),
+    ("drop the newest", 8, 0.5),
     ("drop the oldest", 8, 1),
     ("drop the oldest", 8, 0.5),
     ("drop the oldest", 8, 0.25),
-    ("drop the oldest", 0, 0.5),
-    ("drop the oldest", 0, 0.25),
-    ("drop the newest", 8, 0.5),
     ("drop the oldest", 3, 0.5),
-    ("drop the newest", 0, 0),
-    ("drop the newest", 8, 0),
-    ("drop the oldest", 8, 0),
-    ("whole leaves", 8, 0),
-    ("drop the newest", 12, 0),
-    ("drop the newest", math.inf, 0),
+    ("drop the oldest", 0, 0.5),
 ]
 MACHINES = [(0.4, 1), (0.125, 1), (0.125, 3)]  # the disk's GB/s, and the kernels' speed
 

@@ -151,7 +151,7 @@ class State:
         return Diverged(
             f"This host's master weights or moments of {self.shard.info.name} changed in memory "
             f"after they were written{where}. No committed step or checkpoint holds the change. "
-            "Test that host's memory, then resume."
+            "Test that host's memory, and its disk if states spill there. Then resume."
         )
 
 

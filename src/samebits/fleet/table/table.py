@@ -142,7 +142,8 @@ class FleetTable:
                 self._advance_the_step(now)
         except SamebitsError as error:
             self.failure = error
-        self._note_leaves(now)  # of any try that has just opened
+        if self._leaves.tries.keys() != {each.id for each in self._steps.commit.open}:
+            self._note_leaves(now)
         last = self.until
         if self.step == 0 and quanta.measures(self._spec, 2):  # Step 1 then changes its quanta.
             last = min(last, 1)

@@ -1,0 +1,108 @@
+# A fleet's disks: saved totals, and disks that fail
+
+Figures are measured (M) on four shared Ice Lake vCPUs, simulated (S), or worked out (W). No 9B fleet has run with any of this.
+
+## The problem
+
+The 9B job may use 20 GB of disk. A leaf's frames are 5.1 GB, a host computes two or three leaves a step, and two steps are open. As the code stood:
+
+- No host stalled. Frames had 8 GB, and once that was full the newest were given up as soon as their owner had them. So most leaves lacked a part.
+- An owner has about nine shards, so an heir needed some of that part, and the whole leaf ran again. A silent loss cost about half a step more than with endless room (S).
+- Frames, differences and attention had fixed limits of 8, 4 and 4.3 GB. States need 5 GB on 64 hosts, and 10 after a loss of half (W). They came last, and a state with no room went to memory, where there is none.
+- With one working copy, a hung disk stopped the host. Its test had been given two copies.
+
+`/tmp` as a tmpfs was already passed over for `/var/tmp`. A `TMPDIR` that is one makes the host diskless.
+
+## The ways to keep frames
+
+`experiments/spool_policies.py` plays 64 hosts and 128 rows through eight hours of the design's changes, with six seeds. A third of the losses are silent, and once half of the fleet goes.
+Frames get only what the disk's rate leaves after states, differences and attention. Each cell is the delivered share in percent (S), give or take up to 1.1. It leaves out coding, Muon and the store, so only differences count.
+
+| Way | 400 MB/s | 125 MB/s | 125 MB/s, kernels three times as fast |
+|---|--:|--:|--:|
+| no spool | 68.8 | 68.8 | 80.6 |
+| 8 GB, the newest dropped, as it was | 74.2 | 71.2 | 80.6 |
+| 8 GB of whole leaves only | 76.6 | 70.6 | 80.6 |
+| 8 GB, the oldest dropped | 77.8 | 73.1 | 80.6 |
+| 12 GB | 78.8 | 73.0 | 80.6 |
+| endless room | 83.9 | 73.7 | 80.6 |
+| totals saved after each half leaf a host, and the newest dropped | 81.8 | 80.6 | 83.4 |
+| **Chosen:** those totals, and the oldest dropped | **85.0** | **81.7** | **83.4** |
+| but saved after each leaf | 84.8 | 79.9 | 83.0 |
+| but saved after each quarter | 85.1 | 82.8 | 83.8 |
+| but with 3 GB | 84.6 | 81.7 | 83.4 |
+| but with no spool | 78.0 | 78.0 | 83.4 |
+
+Saved totals beat endless room, since they also keep the lost host's own leaves. With fast kernels a step is short, so a loss costs less. That column flatters every row: states and attention alone would overload that disk, and the model lets them.
+To end a pass as soon as its leaf must be redone gained 2.5 points with no spool and 0.4 to 1.4 with one, so I didn't build it.
+
+My guess had been that 8 GB would lose 2.5 points to endless room, and that saved totals wouldn't pay. I had counted two leaves a host. But a commit comes a leaf's time after its last claim, and a loss delays it further, so hosts hold three or four.
+
+## Saved totals need no protocol
+
+The plan had senders drop the frames that a saved total holds, which needs messages. But senders can just keep the newest, and hope.
+
+- A sender that has given up frames marks its deliveries as at risk. An owner saves a total after half as many such frames as there are hosts. So a job whose frames fit saves nothing, and nor does one bad disk in a large fleet.
+- A shard has two files in `cluster/totals/`, which are overwritten. Nothing lists them, and the leader doesn't know them.
+- An heir with no donor reads them before it takes a frame. Its senders then ask what it lacks, as always. A file has the try's id, which a new fleet changes, so none outlives a void, a rewind or a wrong result.
+- For 9B that is four saves of 9 GB in a step of 300 s, or 0.12 GB/s for the whole fleet (W). They wait for their host's increments.
+
+Not built: totals on another host's disk, which a loss of half would take too; and senders that add up their own leaves, which needs 11 GB and a decode of every frame.
+
+Four real hosts had 16 leaves of a second each, and one was killed after the 14th had begun. Three runs of each, all with the reference's digests (M):
+
+| | Leaves run again | That step, s |
+|---|--:|--:|
+| ample disks | 1, 1, 1 | 5.8, 5.8, 6.4 |
+| full disks, with saved totals | 1, 1, 2 | 5.7, 5.2, 6.0 |
+| full disks, without them | 11, 11, 11 | 9.1, 9.2, 9.2 |
+
+## A small outbox hashed the whole copy for each layer
+
+A frame may leave only once the weights that it read have been hashed again. The 9B host has 153 MB for frames, so a shortage set off a hash of 16.6 GiB about 45 times a leaf (W).
+A whole 9B host's process used 201 core-seconds during one backward pass, beside its ranks' 1,092 (M, by `benchmarks.one_host`).
+
+| Option | Why not, or why |
+|---|---|
+| Send at once, and have owners compare a redone frame with an unvouched one | Codes differ between layouts, so only a linear check could compare them, and totals would need a second state for each term. |
+| Guess the reads from the order of frames | A second forward pass reads the first blocks in the midst of backward. |
+| Ranks hash what they read | Three more passes over the weights for every job. |
+| **Chosen:** ranks count their calls' reads, and the host hashes what was read | It is exact, since the counts come from each call's views. |
+
+A count is odd during a call, so a read that is under way is hashed at each check. A leaf's first and last checks still hash everything. That should be about five copies a leaf (W).
+A test spoils every parameter outside the calls that are counted for it, and still gets the reference's sums.
+
+A test also found that two large frames in a row made the outbox give up frames before the disk had been asked. A small outbox now writes from its first frame on.
+
+## Who gets the disk
+
+A host tells the leader its free space, and its shape has at most 20 GB. States that fit neither there nor in memory leave it out. The host process works out from each roster what its states can need, and frames give way at once.
+The planner doesn't know a disk's rate. It could do little with it, since memory forces all that goes there but frames.
+
+## Disks that fail
+
+Every write and read of a spool now runs on a thread of its own, under one rule for hung and crawling disks: 5 s behind a disk of 10 MB/s is too slow. Even to close a file can hang, so that has a thread too.
+
+`experiments/bad_disks.py` gives three real hosts an ext4 file system each, breaks it, takes four steps, kills a host, and takes four more. One run of each (M). All steps had the reference's digests.
+
+| Processes that lived on, of 6 | States in memory, all disks | States in files, one disk | States in files, all disks |
+|---|--:|--:|--:|
+| filled | 6 | 6 | 6 |
+| shut down, so that every call fails | 6 | 6 | 6 |
+| unmounted | 6 | 6 | 6 |
+| frozen | 6 | 4, and later 6 | **the job ended**, and later 6 |
+| a bit flipped in each sector | 6 | 0 | 0 |
+
+With all disks frozen, each new process waited for its first state's file, until four generations had failed. A state now goes to memory after 5 s, if the machine has a GiB to spare.
+
+## A total's check had no places
+
+An independent check zeroed one sector of a total in a file, and 30 wrong steps were committed. The check was a plain sum, and small signed values often add up to nothing.
+Each value now has an odd weight for its row and one for its column. That takes 0.40 ns a value in place of 0.21 (M), or 1% of a 2B leaf. Totals are no longer files, either.
+
+## What remains
+
+- A flip in a state's file restarts every host's processes. The owner could drop that state, and rebuild it.
+- These hosts had memory to fall back on. A 9B host among 64 has none, so a disk that fills or fails later costs that host.
+- A state's file is closed on the host process's loop, which a slow disk holds up.
+- No test had a real disk that was slow, nor a real shortage of page cache.
