@@ -28,11 +28,11 @@ A byte costs 0.09 ns to read or copy, 0.03 for XXH3 and 0.17 for BLAKE3. A bfloa
 | code the difference | 8 bytes | 0.8 | 7 to 11 | 0.1; 1.5 |
 | copy, apply and hash every difference | 6 bytes | 0.55 | 3 to 4, without the copy | 1.1; 7 |
 
-There is no second update in place: see [fleet-owner.md](fleet-owner.md). Without Newton-Schulz the rest is three to five times its limit, but under a sixth of a step's CPU time. So I went for what left cores idle.
+There is no second update in place: see [fleet-owner.md](fleet-owner.md). Without Newton-Schulz the rest is about five times its limit, but under a sixth of a step's CPU time. So I went for what left cores idle.
 
 ## The update was bound by the interpreter's lock
 
-My first guess was the 32 barriers of a matrix. But with Newton-Schulz left out, four threads took 35 ns a value of wall time, and one thread took 37 to 40. That is 6 s of a real step on any number of cores.
+My first guess was the 32 barriers of a matrix. But with Newton-Schulz left out, four threads took 35 ns a value of wall time, and one thread took 37 to 43. That is 6 s of a real step on any number of cores.
 A stretch of 8 blocks made about a hundred short calls, each of which gives up the lock and may sleep to get it back. A virtual core wakes slowly.
 
 | Change, each on top of the last | Without Newton-Schulz: CPU / wall, ns a value | With it |
@@ -61,7 +61,7 @@ The cure would be one native call for a stretch, and one for a phase.
 
 ## New pages
 
-Clearing new pages was 7.2% of a host process, more than anything but Muon's products. A byte took 0.15 ns, but 1.7 once the virtual machine had given the page back to its host, which it does after 2 s.
+Clearing new pages was 7.2% of a host process, more than anything but Muon's products. A byte took 0.15 ns, but 1.7 at the first try, probably since this virtual machine gives free pages back to its host.
 A step frees and makes the same sizes: states, totals, scratch, frames and files. `system/recycling.py` keeps freed mappings under `MADV_FREE`, so the kernel can still take them. Clearing fell to 0.8%.
 They count in a process's PSS, but not against the machine's available memory. Raising the allocator's thresholds would have kept them beyond the kernel's reach.
 
@@ -111,3 +111,16 @@ The measured rows are single runs of one layer, with three steps and 30 MB/s.
 | Read half of the base, since two steps overwrite the weights that passes read | A block has all its arrays under one checksum, so that needs another format. It is the next thing to do for a slow store. |
 | More leaves meanwhile | The third step's weights need the commit. |
 | Decide the step without the heirs' states, from the working copies' quanta | The others' update would fill idle time, but there is some only when the store is the limit. |
+
+## Full saves and a joiner
+
+Two hosts of two cores took eight steps of one real layer, with a full save every third. Each had 10 MB/s to the store, so that a save took three steps, as a real one does. A third host joined after step 5, on the same cores.
+
+| | Seconds from the last shard's update to the commit |
+|---|--:|
+| step 1 | **20.8** |
+| steps 2 to 8, of which five were beside a full save | 0.1 to 0.3 |
+
+Steps 3 to 8 took 21 to 29 s, with the joiner or without. It had both open steps' weights 1 s after it was admitted, but over loopback, so a slow link wasn't tried.
+
+**A new run's first step still waits for a full save,** that of the initial state, since no increment can be committed without a base. Its two tries hide part of that. A chain that begins at the spec's initial weights would end the wait, but every reader of chains would have to know it.
