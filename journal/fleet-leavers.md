@@ -16,7 +16,7 @@ The causes were read from the hosts' records and the code. The simulator's scene
 | The old leader could miss the takeover. | A new leader didn't wait for the lease's last holder. | It does, unless that one fell silent. |
 
 Two appends to the log took over 7 s each, where a whole commit had taken under 2 s. Heirs were reading the lost shards' chains then. A takeover still makes about five requests in a row, and gives out no leaf until they are done.
-To give out leaves before the generation is logged would be safe, as the log names those hosts already. It was not built. Nor does a host that is later than all these waits keep its processes.
+To give out leaves before the generation is logged would be safe, as the log names those hosts already. It was not built. A host that is later than all these waits is taken back with its processes, weights and frames, but its shards are rebuilt.
 
 ## Using a notice of unknown length
 

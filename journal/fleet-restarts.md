@@ -58,3 +58,15 @@ A leader that lacked the store also excused every slow owner, though the others 
 
 With 2 to 4 simulated hosts and a change every 40 s, the logged share was 0.919 to 0.945 in five seeds, where committed steps over the hosts' seconds gave 0.916 to 0.962. The worst gap was 2.8 points, on the low side.
 In the frozen run, on real processes and through a leader's kill, the times add up to the log's clock within 0.1 s at every step. A host's seconds before its first call, and after it has left with no stated notice, are still unseen.
+
+## The scripts of lost time
+
+Each ran once on crowded cores. For the fleet's step, copies lowered its thresholds and counted saved steps in place of generations.
+
+| Scene | Lockstep | The fleet's step |
+|---|---|---|
+| a cut between two racks, with 13 hosts: time-outs to the next save | 15 | 3, for four steps |
+| a leader with 0.8 s a request: the share of time trained, where half is asked for | 42%, and 50% less a little in a second run | 94% |
+| a joiner's requests for checkpoints | 0 | 0 |
+
+Lockstep fails the second. Its slow leader took about 50 s to hand over, which used up most of its own quarantine, so it was back within the measured minute.
