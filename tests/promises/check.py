@@ -170,8 +170,7 @@ def only_what_is_committed_is_shown(history):
     told_of = ((e["client"], re.search(MISSED, e["text"])) for e in history.of["line"])
     gaps = {(who, *map(int, said.groups())) for who, said in told_of if said}
     gaps = {gap for gap in gaps if members.was_away(history, *gap[1:])}
-    heads = history.ledger.heads
-    joins = {(e["generation"], heads[e["hash"]]["step"]) for e in history.logged("members")}
+    joins = set(members.positions_of_changes(history))
     places, behind, rechecks = {}, defaultdict(set), voids.rechecks(history)
     for line in history.said:
         who, event = line["client"], line["event"]

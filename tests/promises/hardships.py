@@ -14,6 +14,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 from tests.promises import paths
 from tests.promises.bad import environment
 from tests.promises.outliving import Outliving, workers_of
+from tests.promises.recorder import SAMEBITS
 from tests.promises.steering import Steering
 from tests.promises.storm import MACHINES
 
@@ -280,8 +281,9 @@ class Hardships(Outliving, Steering):
         """No fault but a change of one host now and then. Notes what the others' processes hold."""
         self._calm()
         stayers = self.running("host")
-        for _ in range(GUESTS):
-            guest, due = self._host(), self._status().step + STEPS_A_GUEST
+        for number in range(GUESTS):  # One machine that kept dying would be put in quarantine.
+            guest = self._host(program=["env", f"NODE_NAME=guest{number}", *SAMEBITS])
+            due = self._status().step + STEPS_A_GUEST
             self._calm()
             for step in range(due - STEPS_A_GUEST, due + 1, 10):
                 self._until(lambda step=step: self._status().step >= step, "steps", pause=3)

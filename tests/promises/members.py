@@ -4,7 +4,7 @@ import json
 from collections import Counter
 
 OPEN_STEPS = 2
-GROWTH = {"kB": 16 << 10, "threads": 4, "files": 4}
+GROWTH = {"kB": 3 << 10, "threads": 4, "files": 4}
 
 
 def lineups(history):
@@ -28,6 +28,18 @@ def is_first_base(checkpoint):
 
 def at_work(lineup):
     return {host["name"] for host in lineup["hosts"] if host.get("address")}
+
+
+def positions_of_changes(history):
+    """The generation and step of each `members` entry. In a redo, the log has later steps too."""
+    step = 0
+    for generation, _, entry in lineups(history):
+        if entry is generation:
+            step = (entry["checkpoint"] or {"step": 0})["step"]
+        elif entry["type"] == "steps":
+            step = entry["records"][-1]["step"]
+        elif entry["type"] == "members":
+            yield entry["generation"], step
 
 
 def was_away(history, after, before):
