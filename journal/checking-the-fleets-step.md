@@ -22,6 +22,15 @@ The step was off until someone who wrote none of it had used it under faults. `p
 | A wrong machine is named, no sound one is, and its steps are voided | spot-checks.md | `voids.py` |
 | Amendments, rewinds, `prune`, `backup`, `verify`, `replay` and `export` work as before | the guides | `amendments.py`, `restores.py`, and each command's exit code |
 | Tied weights, experts, LoRA, skipped steps, and runs of 0.6.0 work | the design | `--large late`, `experts`, `lora`, and `--upgrade-from` |
+| A host's disk is a checked cache, and one that fails or hangs stops no job | protocol.md | `--with lean_shapes`, with `spoil_disks`, `rot`, `--scratch` and `hang_a_disk` |
+| One slow or cut path to the store can't stop the job | the design | the rounds `cut_paths` and `starve_paths` |
+| Clocks need not agree | protocol.md | `--with wrong_clocks` |
+| A cloud's notice ends only its host | cluster.md | the round `announce`, on mocks of all three clouds |
+| What was shown outlasts a power cut under the store | README 2 | the round `lose_power` |
+| `restore` works under a live job, and may be cut off | backups.md | the round `restore_live` |
+| `config` has the amendments in force, and `vouch` clears no new evidence | commands.md | `the_config_has_every_amendment_that_has_begun`, `nobody_vouches_for_a_wrong_machine` |
+| An output in a bucket is whole, or lacks the file that readers look for | buckets.md | `test_cut_commands.py` |
+| No process keeps growing | weeks of training need it | `no_process_keeps_growing`, after the round `run_on` |
 | `status` counts every second that a host was alive | protocol.md | only a bound: `kept_time_is_no_more_than_has_passed` |
 
 These are promised too, but a record of small jobs can't show them: that a change holds up no other host's passes, that only the lost
@@ -62,6 +71,93 @@ After the fixes, the round with a flapping host (seed 8) and the one with two ra
   So the log alone bounds this only to within a step. The simulator has the exact invariant.
 - `status.generations[-1].hosts` are those that a generation began with. A fleet's present hosts are in `status.current`.
 
+## The second check
+
+Another helper, who also wrote none of the step, repeated those storms and added `--hardships`. Five cores ran four to eight storms at once, so these are no timings.
+The step changed meanwhile, so each group of storms names its commit. From seed 6 on, all but the long run had `--with unhurried`: slow leaves, and no opening rounds.
+
+| Seed | Store | Job and rounds | Faults | Steps in fleets | Broken |
+|--:|---|---|--:|--:|---|
+| | | **At 7784cb36** | | | |
+| 1 | directory | the leader, a cut link, two losses in turn | 13 | 176 | |
+| 3 | directory | experts; pauses, racks, half the hosts, `prune`, damage, a full disk | 20 | 219 | |
+| 4 | directory | a wrong machine: 12 voids, of 35 wrong steps | 46 | 517 | |
+| 5 | MinIO | amendments, aimed faults, outages, a forgotten file | 19 | 317 | |
+| 8 | directory | hosts that crash, raise or lose the store; live readers | 12 | 365 | |
+| | | **Between the switch, 3a6f29f5, and be73a202** | | | |
+| 6 | directory | a run of 0.6.0, whose hosts are replaced | 19 | 125 | |
+| 7 | directory | LoRA; backups and a mixed copy | 26 | 542 | |
+| 9 | ext4 | slow links, 11 MB of weights | 19 | 179 | |
+| 12 | MinIO | a machine whose adds and updates are wrong | 2 | 91 | finding 4 |
+| 13 | MinIO | experts; a wrong machine that vanishes | 12 | 140 | |
+| 21 | directory | unequal hosts; a second fault at each of eight moments | 16 | 171 | |
+| 22 | MinIO | the leader's path carries 5 kB a second | 1 | 24 | finding 1 |
+| 22 | MinIO | paths that hold requests, hold answers or reset | 10 | 183 | finding 5 |
+| 23 | directory | experts; damaged local disks, the loss of all but one | 15 | 94 | |
+| 24 | directory | LoRA; `restore`, notices, a leader asleep in a commit, a limit on memory, 2 to 20% loss, 100 ms of delay | 52 | 224 | |
+| 25 | directory | clocks days apart, up to 10% fast or slow, and jumping | 15 | 403 | |
+| 26 | directory | local disks that fill, fail or are read-only | 34 | 118 | |
+| 27 | directory | a long run with a change every 80 steps | 12 | 1,426 | finding 6 |
+| 28 | ext4 | experts, unequal hosts; notices, rewinds in rebuilds and takeovers | 28 | 151 | |
+| 29 | directory | local disks that hang | 8 | 152 | |
+| 30 | ext4 | five power cuts, and a `restore` that is killed | 27 | 64 | |
+| 33 | MinIO | half of ten hosts, and then the leader in their rebuild. Some traps weren't planted | 22 | 151 | |
+| | | **At be73a202** | | | |
+| 12 | MinIO | as above | 1 | 121 | finding 4 |
+| 22 | MinIO | slow paths, notices | 8 | 98 | |
+| 32 | directory | saved totals, second faults, damaged disks, an amendment in a change | 24 | 188 | |
+| 34 | directory | 16 s of updates a step, a slow store, the leader's notice and a slow heir | 7 | 23 | |
+| | | **At 14f4f227** | | | |
+| 4 | directory | a wrong machine: 4 voids, of 9 wrong steps | 23 | 94 | |
+| 41 | directory | experts, unequal hosts; second faults, all but one, a killed `restore`, racks, a full store | 20 | 77 | finding 5 |
+| 42 | MinIO | wrong clocks; the leader, notices, amendments, an outage | 15 | 108 | finding 7 |
+
+In no storm did a step differ from the reference, except a wrong machine's, and those were voided.
+
+### Findings
+
+1. **A leader with a slow path to the store never stepped down.** Steps took 30 s in place of 2 s. Fixed: four more steps now took 49 s, with the change of leader.
+2. **A lost sector of a total changed a step, and nothing noticed.** This came from reading the code, after the storm on damaged disks had passed. A total could be a mapped file, and its check was a plain sum.
+   Sums are small and signed, so 3 of 2,880 sectors added up to zero. With one of them zeroed, 30 wrong steps were committed and cleared, and `verify` passed.
+   Fixed: the check weighs each value by its place, and totals stay off the disk. `test_lost_sector.py` has it.
+3. **A leader that woke after a takeover said that the store had lost a file.** Fixed.
+4. **A machine that adds wrongly fails its own check before any spot check sees it,** and that counted as no evidence. Its earlier steps are now rechecked.
+   Still open: it is never barred, so it comes back after each quarantine and stops every host for another recheck.
+5. **Uploads that arrive after their increment was deleted stay for good.** The sweep takes a folder that has come back for a restore under way. Pauses and cuts cause it on a directory too. Open.
+6. **A host process grew by 7 kB a step.** `tracemalloc` put 2 to 3 kB a step of a smaller job in the outbox, which keeps two emptied dicts for each step. LEAK
+   Agents grew by 1 to 2 MB in 1,100 steps, ranks by 1 MB, and open files not at all. Two host processes went from 38 or 39 threads to 52, and whether that stops wasn't shown.
+7. **The time kept trusts hosts' dates.** With clocks days apart, `status` counted 225,000 s of waiting in a run of 330 s, and more kept time than had passed.
+   The gap between two leaders is the difference of their dates. No step is affected. Open, with no test but the storm, since the log has no other clock to compare with.
+
+`test_open_findings.py` has a strict expected failure for each of the others that is open. Smaller things: a damaged state file ends every host's processes, and its message blames memory and processor, not the disk.
+A command that is killed at its first write to a bucket leaves an empty, hidden object.
+
+### What these storms missed, and wrong guesses
+
+- They all passed while the real 2B fleet livelocked on slow owners. A small job rebuilds in milliseconds. `dear_updates` and `slow_store` came from that, and were not shown to reproduce it.
+- A rename broke the traps, and three storms ran without some of their conditions. Each record said so, but only at its end. `test_planting.py` now says it in two seconds.
+- The check was wrong in three ways: it didn't know that `restore` brings retired checkpoints back, that a wrong increment can fail a load before its void, or that a host can join during a redo.
+- The long run gave up in its ninth turn. Its guests all had one machine, which had died so often that it was left out for 256 s. Each guest now has a machine of its own, and that form hasn't been run.
+  Its first limit of 16 MB passed the leak, which showed only in the figures. The limit is now 3 MB.
+
+### Changed tests
+
+| Change | As strict as before? |
+|---|---|
+| 1cb1b166, the wrong hosts on real processes | Yes. It adds assertions. |
+| 8539ceb7 and 03e69f55, a wrong owner that has left | Not alone: a void is now required only of a wrong pass. `test_missed_hash.py` requires it of a wrong update, so together they are. |
+| 8b7d913e, errors that no rounding absorbs | Yes for the leaver, which needs a wrong step. No for the joiner, which no longer errs by a last bit. With such errors it passed 4 runs of 4. |
+| `test_a_lost_file_is_made_up_for…` | Stricter: the cause must name the shard. |
+| 7784cb36, 8985993f | They edit no test. The first doubles a deadline of the source's. |
+| 527fccfa and 61d54859, `the_log_names_every_author` | No. It allows a gone host to be dropped a step early, as the log can't tell. The simulator has the exact rule, and a planted bug for it. |
+| 61d54859, missed steps | Looser only where a notice names the gap. It asks that some host was away, and not that this one was. |
+| 31559ff6, d6407ab4 | Yes for lockstep. They excuse a fleet's first base, and its lack of stages. |
+| 62ba082d, MinIO's pools | Stricter. But no test reaches the branch for keys that may not list uploads. |
+| 391bc2de's leavers, and the planted bug that forgets a host early | Yes. |
+
 ## Not tried
 
-Local disks that fail or are damaged, a restore under running hosts, clouds' notices, more than six hosts, and cuts while the store is a bucket.
+- A kill by a cgroup's limit. The only cgroup to put a child in was the test machine's own supervisor's, and was left alone. `limit_memory` makes allocations fail instead, and other rounds kill single processes.
+- More than ten hosts, more than 1,500 steps, and shards of a real size.
+- A `vouch` that succeeds under faults. Only its refusal was tried.
+- Cuts between hosts together with cuts to the bucket, since a bucket's hosts share one network namespace.

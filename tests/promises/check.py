@@ -482,6 +482,8 @@ def the_store_holds_what_the_log_says(history):
             retired |= set(map(folder, entry["checkpoints"]))
         if entry.get("revived"):
             retired.discard(folder(entry["checkpoint"]))
+        if entry.get("adopted"):
+            retired -= set(map(folder, entry["adopted"]["checkpoints"]))
     for fault in history.faults("forget"):
         if fault["file"].split("/")[1] in saved:
             yield f"a save was committed without {fault['file']}"
