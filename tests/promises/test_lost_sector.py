@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from tests.fleet.conftest import run  # noqa: F401
-from tests.promises.bad import environment
+from tests.promises.bad import environment, illness
 
 SECTOR = 128  # values
 
@@ -17,12 +17,12 @@ def lose_a_sector(file):
 
     def add(total, *arguments, real=Total.add, **named):
         real(total, *arguments, **named)
-        if total.is_whole and total.id.step > 4 and not Path(file).exists():
+        if total.is_whole and illness(file) == "armed":
             values = total.sums.reshape(-1)
             sectors = values[: values.size // SECTOR * SECTOR].reshape(-1, SECTOR)
             for lost in np.flatnonzero(sectors.any(1) & (sectors.sum(1) == 0))[:1]:
                 sectors[lost] = 0
-                Path(file).touch()
+                Path(file).write_text("lost")
 
     Total.add = add
 
@@ -32,7 +32,9 @@ def test_a_lost_sector_of_a_total_changes_no_step(run, monkeypatch):  # noqa: F8
     for each in environment(file := run.trap("sector"), "lose_a_sector", __name__):
         monkeypatch.setenv(*each.split("=", 1))
     run.overrides += ("model.dim=64", "model.ffn=128")
-    run.begin(2)
-    run.wait(file.exists, "a lost sector")
-    run.takes_steps(4)
+    # The owner's machine is then in doubt, so its steps need others for a recheck.
+    run.works_on([run.join(1, prefix=("env", f"NODE_NAME=m{x}")) for x in range(3)])
+    file.write_text("armed")
+    run.wait(lambda: illness(file) == "lost", "a lost sector")
+    run.takes_steps(6)
     run.check()
