@@ -191,3 +191,12 @@ def test_an_heir_that_is_not_ready_is_asked_ever_less_often():
             asked += 1
         scene.loop.run(0.01)
     assert 30 < asked < 45 and 256 / retry_seconds(asked, hosts=256) <= 125
+
+
+def test_a_closed_step_leaves_nothing_behind():
+    scene = Scene()
+    parcels = [scene.leaf(0, step) for step in (1, 2)]
+    scene.answer()
+    for parcel in parcels:
+        scene.outbox.discard(parcel)
+    assert not scene.outbox._in_memory

@@ -184,7 +184,7 @@ class Outbox:
 
     def _on_delivered(self, kept: Kept, tenure: Serial) -> None:
         if kept.payload is not None and not kept.delivered:
-            del self._in_memory[False, kept.frame.id.step][kept]
+            self._unlist(kept)
             self._in_memory[True, kept.frame.id.step][kept] = None
         if kept.spooled:
             self._delivered_on_disk[kept] = None
@@ -222,12 +222,18 @@ class Outbox:
 
     def _free(self, kept: Kept) -> None:
         if kept.payload is not None:
-            was_full, key = self.is_full, (bool(kept.delivered), kept.frame.id.step)
-            self._in_memory[key].pop(kept)
+            was_full = self.is_full
+            self._unlist(kept)
             self._bytes -= len(kept.payload)
             kept.payload = None
             if was_full and not self.is_full:
                 self._changed()
+
+    def _unlist(self, kept: Kept) -> None:
+        key = bool(kept.delivered), kept.frame.id.step
+        del self._in_memory[key][kept]
+        if not self._in_memory[key]:
+            del self._in_memory[key]
 
     def _make_room(self) -> None:
         """The later step's frames go first, since the older step holds up everything."""
@@ -248,8 +254,6 @@ class Outbox:
             self._disk.run(partial(self._write, batch), partial(self._on_written, batch))
 
     def _next_to_leave(self, delivered: bool) -> dict[Kept, None]:
-        for key in [key for key, frames in self._in_memory.items() if not frames]:
-            del self._in_memory[key]
         keys = [key for key in self._in_memory if key[0] == delivered]
         return self._in_memory[max(keys)] if keys else {}
 

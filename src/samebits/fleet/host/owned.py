@@ -207,7 +207,8 @@ class OwnedShard:
             for id, total in self._totals.items()
             if id.step > commit.step and tries.get(id.step, id) == id
         }
-        self._at_risk.pop(commit.step, None)
+        for step in [each for each in self._at_risk if each <= commit.step]:
+            del self._at_risk[step]
         self._unsaved = {at: x for at, x in self._unsaved.items() if self._needs_saving(at)}
         self._written = {key: x for key, x in self._written.items() if self._needs_saving(key[0])}
         self._server.forget_through(commit.step)
