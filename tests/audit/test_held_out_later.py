@@ -6,6 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import samebits
 from samebits import Refused
@@ -79,7 +80,7 @@ def test_the_text_of_a_compressed_file_is_known_if_its_own_bytes_were_sampled():
     configure('kind = "text", files = ["a.txt.gz", "c.txt"]')
     old = jobs.load("job.toml")[0]
     spec, samples = old.spec.encode(), {str(packed): both[len(of_text) :]}
-    RunLog(open_store("run")).start(spec, old.sources | {"samples": samples})
+    RunLog(open_store("run")).start(spec, replace(old.sources, samples=samples))
     train(2)
     keys = {"data.files": "b.txt", "data.held_out": "a.txt"}
     with pytest.raises(Refused, match=r"has trained on .*a\.txt\.gz"):
@@ -95,7 +96,7 @@ def test_a_fork_keeps_held_out_rows_that_cover_a_whole_file_of_text():
 def test_a_run_of_the_first_release_goes_on_with_held_out_rows_that_it_also_trains_on():
     whole = tokens("a.npy")
     kept = samebits.hold_out(whole, 4)[1]
-    RunLog(open_store("run")).start(job_on(whole).seal().encode(), {})
+    RunLog(open_store("run")).start(job_on(whole).seal().encode())
     with pytest.raises(Refused, match="would be trained on"):
         job_on(whole, held_out=kept)
     assert train(2, job=samebits.stored_job("run", whole, held_out=kept)) == 2

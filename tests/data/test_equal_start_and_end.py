@@ -77,7 +77,7 @@ def test_a_run_keeps_the_rule_that_it_began_with(tmp_path, monkeypatch, begun_by
         if earlier:
             patch.setattr(document_starts, "has_start_tokens", lambda *_: False)
             patch.setattr(config_file, "with_start_tokens", lambda table, _: table)
-            patch.setattr("samebits.history.overlap.callers_rows", lambda job: {})
+            patch.setattr("samebits.history.overlap.callers_rows", lambda job: None)
         samebits.train_reference(job(), run, until=1)
     samebits.train_reference(job(), run, until=2)
     samebits.fork(run, path, fork := tmp_path / "fork")

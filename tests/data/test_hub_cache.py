@@ -48,7 +48,7 @@ def test_no_run_begins_without_its_tokenizers_commit(tmp_path, hub):  # noqa: F8
         samebits.train_reference(path, run)
     commit = "c" * 40  # which the cache lacks
     samebits.train_reference(path, run, overrides=[f'data.tokenizer_revision="{commit}"'])
-    assert RunLog.open(run).sources()["data"]["commits"] == {f"{NAME}@{commit}": commit}
+    assert RunLog.open(run).sources().data["commits"] == {f"{NAME}@{commit}": commit}
 
 
 def test_no_folder_stands_in_for_a_recorded_name(tmp_path, hub, monkeypatch):  # noqa: F811

@@ -10,6 +10,7 @@ import samebits
 from samebits import Refused
 from samebits.data.new_files import require_sound_files
 from samebits.history.overlap import with_samples
+from samebits.sources import Sources
 from tests.data.test_new_files import drawn, require_only_new_runs_refused, saved
 from tests.history.test_held_out_apart import config, files, job, tokens  # noqa: F401
 
@@ -76,7 +77,7 @@ def test_a_token_that_only_starts_texts_is_refused(shape):
 def test_the_models_config_tells_where_the_shard_does_not():
     def check(values, **ids):
         Path("config.json").write_text(json.dumps(ids))
-        sources = {"model": {"pretrained": str(Path.cwd())}}
+        sources = Sources(model={"pretrained": str(Path.cwd())})
         require_sound_files([tokens(saved("t.npy", values), documents=1)], sources=sources)
 
     check(OPENED, bos_token_id=1, eos_token_id=[1, 2])

@@ -11,6 +11,7 @@ import samebits
 from samebits import job as jobs
 from samebits.cli import main
 from samebits.errors import Refused
+from samebits.sources import Sources
 from samebits.store import open_store
 from samebits.store.log.run_log import RunLog
 from tests import needs
@@ -114,7 +115,7 @@ def test_a_scripts_run_goes_on_too(tmp_path, hub):
     hub("main", SECOND)
     samebits.train_reference(job(), tmp_path / "run")
     assert digests(tmp_path / "run") == digests(tmp_path / "whole")
-    assert RunLog.open(tmp_path / "run").sources()["model"]["commits"] == {f"{NAME}@main": FIRST}
+    assert RunLog.open(tmp_path / "run").sources().model["commits"] == {f"{NAME}@main": FIRST}
 
 
 @pytest.mark.slow
@@ -138,7 +139,7 @@ def test_its_fork_keeps_those_rules_only_for_the_same_text(tmp_path, name, rules
     (home / "other.txt").write_text(TEXT[:400])
     keys = {"data.files": name}
     samebits.fork(home / "run", home / "job.toml", home / "fork", overrides=keys)
-    assert RunLog.open(home / "fork").sources()["data"]["tokenizer_rules"] == rules
+    assert RunLog.open(home / "fork").sources().data["tokenizer_rules"] == rules
     assert samebits.train_reference(home / "job.toml", home / "fork", overrides=keys).step == 4
 
 
@@ -146,7 +147,7 @@ def test_a_first_release_run_goes_on_without_the_output_layer_that_it_dropped(tm
     edit_config(saved(tmp_path / "base", "llama3"), tie_word_embeddings=True)
     path = config(tmp_path, 'pretrained = "base"\n', 'tokenizer = "bytes"\n')
     job, _ = jobs.load(path, ['model.ignore=["lm_head.weight"]'])
-    sources = {"model": {"pretrained": str(tmp_path / "base")}, "data": job.sources["data"]}
+    sources = Sources(model={"pretrained": str(tmp_path / "base")}, data=job.sources.data)
     RunLog(open_store(tmp_path / "run")).start(job.spec.encode(), sources)
     samebits.train_reference(path, tmp_path / "run")
     assert samebits.replay(tmp_path / "run", ranks=1).difference is None

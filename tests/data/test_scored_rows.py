@@ -5,6 +5,7 @@ import pytest
 
 import samebits
 from samebits.data.document_ends import recorded_ends
+from samebits.sources import Sources
 from tests.history.test_held_out_apart import files, job, tokens  # noqa: F401
 
 
@@ -28,7 +29,7 @@ def test_the_first_rows_that_evaluate_takes_are_of_all_sources():
 
 def test_a_source_keeps_its_own_way_to_end_documents():
     table = {"documents": 2, "sources": {"web": {}, "chats": {"documents": True}}}
-    assert recorded_ends({"data": table}) == [2, True]
+    assert recorded_ends(Sources(data=table)) == [2, True]
 
 
 def test_an_end_token_may_be_numpys():

@@ -27,6 +27,7 @@ from samebits import job as jobs
 from samebits.arithmetic import random
 from samebits.store.log.entries import Parent
 from tests.frozen.test_arithmetic1 import line, scalars
+from tests.jobs import with_moved_paths
 from tests.training.spot_checks.bad_core import plant_in_last_rank
 
 STORED = Path(__file__).with_suffix("")
@@ -93,8 +94,8 @@ def job_of(name):
     if name == "imported":
         return samebits.stored_job(STORED / name, images()), {}
     job, settings = jobs.load(*CONFIGS[name])
-    text = json.dumps(job.sources).replace(f"{INPUTS}/", "/data/")
-    job.sources = json.loads(text.replace(str(STORED.parent), "/models"))
+    sources = with_moved_paths(job.sources, f"{INPUTS}/", "/data/")
+    job.sources = with_moved_paths(sources, STORED.parent, "/models")
     return job, {f"eval.{key}": value for key, value in msgspec.to_builtins(settings.eval).items()}
 
 

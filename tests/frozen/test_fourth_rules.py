@@ -14,7 +14,7 @@ def test_it_opens_whole_replays_and_resumes(tmp_path):
     needs.module("tokenizers")
     write_inputs(home := shutil.copytree(STORED, tmp_path / "home"))
     assert_opens_whole(run := home / "run")
-    assert RunLog.open(run).sources()["data"]["tokenizer_rules"] == 4
+    assert RunLog.open(run).sources().data["tokenizer_rules"] == 4
     moved = {"data.files": str(home / "long.txt"), "data.tokenizer": str(home / "tokenizer")}
     replayed = samebits.replay(run, plain=True, overrides=moved)
     assert (replayed.ok, replayed.equal) == (True, SAVED)

@@ -9,6 +9,7 @@ import samebits
 from samebits.data import Tokens
 from samebits.data.table import from_table
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.sources import Sources
 
 
 def text(path, line):
@@ -39,7 +40,7 @@ def test_eval_and_replay_open_what_release_010_took(tmp_path, name):
     with pytest.raises(samebits.Refused):
         from_table(table, tmp_path, 256)
     model, run = Llama(LlamaConfig(8, 1, 2, 8, 256)), tmp_path / "run"
-    job = samebits.Job(model, data, samebits.Train(2, 2), sources={"data": table})
+    job = samebits.Job(model, data, samebits.Train(2, 2), sources=Sources(data=table))
     samebits.train(job, run, ranks=1)
     expected = samebits.evaluate(run, held_out or data, ranks=1)
     assert samebits.evaluate(run, ranks=1).loss == expected.loss

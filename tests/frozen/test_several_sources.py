@@ -1,6 +1,5 @@
 """What a run's sources say about its weights, tokenizer and documents keeps its meaning."""
 
-import json
 import shutil
 
 import numpy as np
@@ -11,6 +10,7 @@ from samebits.data.document_ends import recorded_ends
 from samebits.data.text.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
 from samebits.store.log.run_log import RunLog
 from tests.frozen.several_sources import MADE_IN, NAMES, STORED, data_of
+from tests.jobs import with_moved_paths
 
 
 @pytest.mark.parametrize("name", NAMES)
@@ -29,8 +29,7 @@ def test_its_ties_and_documents_are_known():
 @pytest.mark.parametrize("name", ["tokenizer.json", "chat_template.jinja"])
 def test_its_tokenizer_is_known_by_its_hashes(tmp_path, name):
     base = shutil.copytree(STORED / "base", tmp_path / "base")
-    recorded = json.dumps(RunLog.open(STORED / "distilled").sources())
-    sources = json.loads(recorded.replace(str(MADE_IN), str(tmp_path)))
+    sources = with_moved_paths(RunLog.open(STORED / "distilled").sources(), MADE_IN, tmp_path)
     assert unchanged_tokenizer(sources).source == str(base)
     (base / name).write_text((base / name).read_text() + " ")
     with pytest.raises(TokenizerChanged):

@@ -10,6 +10,7 @@ import pytest
 import samebits
 from samebits import Job, Refused, Train, nn
 from samebits.api import reference_generation
+from samebits.sources import Sources
 from samebits.store.log.description import describe
 from samebits.store.log.entries import Amended, Generation
 from samebits.store.log.run_log import RunLog
@@ -237,9 +238,9 @@ def test_step_0_has_the_seed_that_step_1_had():
 def test_a_table_that_split_a_dotted_name_is_mended_as_it_is_read():
     log = RunLog.open("run")
     tables = {"c4.en": {"files": ["a.npy"], "weight": 1}, "c4": {"en": {"weight": 3}}}
-    files = describe(log.store, log.spec_after(()), {"data": {"sources": tables}})
+    files = describe(log.store, log.spec_after(()), Sources(data={"sources": tables}))
     sources = log.sources([Amended(3, *files, 8)])
-    assert sources["data"]["sources"] == {"c4.en": {"files": ["a.npy"], "weight": 3}}
+    assert sources.data["sources"] == {"c4.en": {"files": ["a.npy"], "weight": 3}}
 
 
 def test_a_run_that_was_superseded_at_an_earlier_step_can_be_lengthened():

@@ -11,6 +11,7 @@ import samebits
 from samebits import Refused
 from samebits.api.stored import from_the_run
 from samebits.job import load
+from samebits.sources import Sources
 from tests.audit.test_moved_inputs import ADDED, LATER, MIXED, A, folder, train  # noqa: F401
 from tests.data import tokenizers
 from tests.frozen.callers_rows import Line
@@ -138,7 +139,7 @@ def test_a_host_scores_no_part_of_a_source_that_got_a_weight(go_on):
 
 def begin_as_the_first_release(keys):
     def as_then(job, memo):
-        return {key: job.sources[key] for key in ("model", "data")}
+        return Sources(model=job.sources.model, data=job.sources.data)
 
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("samebits.api.training.with_samples", as_then)

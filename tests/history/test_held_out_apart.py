@@ -93,7 +93,7 @@ def test_an_old_forks_ancestors_are_read(monkeypatch):
     first, second = job(tokens("a.npy")), job(tokens("b.npy"))
     samebits.train_reference(first, "first", until=2)
     with monkeypatch.context() as patch:  # as release 0.2.0 forked
-        patch.setattr(forking, "checked_sources", lambda *given: dict(given[3].sources))
+        patch.setattr(forking, "checked_sources", lambda *given: given[3].sources)
         patch.setattr(type(second.spec), "after", lambda spec, *_: spec)
         samebits.fork("first", second, "second")
     samebits.train_reference(second, "second", until=4)

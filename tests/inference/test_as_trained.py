@@ -156,7 +156,7 @@ def earlier_scripts_run(folder, data, **keys):
     """As release 0.3.0 began it, with no record of whether its rows were packed."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("samebits.job.definition.document_ends", lambda data: [])
-        patch.setattr("samebits.history.overlap.callers_rows", lambda job: {})
+        patch.setattr("samebits.history.overlap.callers_rows", lambda job: None)
         samebits.train_reference(Job(Bigrams(), data, Train(1, 2), **keys), folder / "run")
     return folder / "run"
 

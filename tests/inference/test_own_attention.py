@@ -3,6 +3,7 @@ import pytest
 
 import samebits
 from tests import needs
+from tests.jobs import without
 
 
 @pytest.mark.slow
@@ -23,7 +24,7 @@ def test_a_registered_attention_function_generates_no_further_than_its_rows(tmp_
     data = {"inputs": tokens[:, :-1], "targets": tokens[:, 1:]}
     job = samebits.Job(model, data, samebits.Train(1, 4), weights=weights)
     if is_earlier:
-        del job.sources["own_code"], job.sources["unfed_arguments"]
+        job.sources = without(job.sources, "own_code", "unfed_arguments")
     samebits.train_reference(job, tmp_path)
     assert samebits.generate(tmp_path, [[3] * 3], max_tokens=1, ranks=1)
     with pytest.raises(samebits.Refused):

@@ -4,6 +4,7 @@ from collections import UserList
 
 import numpy as np
 import pytest
+from msgspec.structs import force_setattr
 
 import samebits
 from samebits import Refused, nn
@@ -65,6 +66,6 @@ def test_a_bare_pair_is_not_taken_for_two_items(tmp_path, pair):
 def test_a_run_without_a_record_of_its_output_predicts_no_scaled_logits_unasked(tmp_path):
     model = loaded(tmp_path, Policy(temperature=2.0))
     model.predict(ROWS)
-    del model.trained.sources["output"]
+    force_setattr(model.trained.sources, "output", None)
     with pytest.raises(Refused, match="output=N"):
         model.predict(ROWS)

@@ -9,15 +9,15 @@ import pytest
 
 import samebits
 from samebits import Job, LoRA, Refused, Train, nn
-from samebits.nn.tape import OUTPUT
 from tests import needs
 from tests.inference.test_whose_output import UNMASKED, VOCAB, Own, imported, policys_logits
+from tests.jobs import without
 
 
 def trained(run, model, data=UNMASKED, recorded=True, **options):
     job = Job(model, data, Train(2, 8), samebits.Optimizer(lr=0.1), **options)
     if not recorded:  # as in a run of release 0.4.0
-        del job.sources[OUTPUT]
+        job.sources = without(job.sources, "output")
     samebits.train_reference(job, run, until=1)
     return run
 

@@ -11,6 +11,7 @@ from samebits.models.llama import Llama, LlamaConfig
 from tests import needs
 from tests.frozen.unfed_arguments import ROWS, wrapped_job
 from tests.inference.test_whose_output import DATA, MASK, UNMASKED, VOCAB, Own, losses_of
+from tests.jobs import without
 
 
 @pytest.mark.slow
@@ -74,7 +75,7 @@ def test_a_model_that_needs_neither_mask_takes_data_with_both(tmp_path):
 def test_a_module_refuses_a_field_that_it_takes_but_trained_without(tmp_path, causal, is_earlier):
     job = wrapped_job(causal, ROWS)
     if is_earlier:
-        job.sources.pop("unfed_arguments", None)
+        job.sources = without(job.sources, "unfed_arguments")
     samebits.train_reference(job, tmp_path)
     full = {"attention_mask": np.ones((4, 4), int)} | ({} if is_earlier else {"ids": np.arange(4)})
     wanted = samebits.predict(tmp_path, ROWS, ranks=1)
@@ -98,7 +99,7 @@ def test_an_earlier_runs_held_out_rows_show_that_it_trained_with_their_fields(tm
     model, weights = samebits.from_torch(Encoder(7, 4))
     data, kept = (ROWS | {"attention_mask": np.tri(4, k=k, dtype=int)} for k in (0, 1))
     job = Job(model, data, Train(1, 4), weights=weights, held_out=kept)
-    del job.sources["unfed_arguments"]
+    job.sources = without(job.sources, "unfed_arguments")
     samebits.train_reference(job, tmp_path)
     (step,) = samebits.committed_steps(tmp_path)
     assert samebits.evaluate(tmp_path, kept, ranks=1).loss == step.eval_loss
@@ -149,7 +150,7 @@ def test_a_module_may_hide_its_own_padding(tmp_path, is_earlier):
     data = ROWS | {"attention_mask": ROWS["input_ids"] != 0}
     job = Job(model, data if is_earlier else ROWS, Train(1, 4), weights=weights)
     if is_earlier:
-        del job.sources["unfed_arguments"]
+        job.sources = without(job.sources, "unfed_arguments")
     samebits.train_reference(job, tmp_path)
     assert len(samebits.predict(tmp_path, data, ranks=1)) == 4
     other = data | {"attention_mask": np.tri(4, dtype=bool)}
@@ -237,7 +238,7 @@ def test_of_its_kwargs_only_those_that_count_are_refused(tmp_path, block, read, 
 @pytest.mark.slow
 def test_an_earlier_releases_module_refuses_any_argument_that_it_trained_without(tmp_path):
     job = wrapped_job(False, ROWS)
-    del job.sources["unfed_arguments"]
+    job.sources = without(job.sources, "unfed_arguments")
     samebits.train_reference(job, tmp_path)
     with pytest.raises(Refused, match="doesn't follow the batch's scale"):
         samebits.predict(tmp_path, ROWS | {"scale": np.full((4, 1), 2.0)}, ranks=1)

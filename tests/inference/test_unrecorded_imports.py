@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 import samebits
-from samebits.interop.pytorch.unfed_arguments import UNFED
 from tests import needs
+from tests.jobs import without
 
 
 @pytest.mark.slow
@@ -20,7 +20,7 @@ def test_it_generates_no_further_than_its_rows(tmp_path, is_recorded):
     data = {"inputs": tokens[:, :-1], "targets": tokens[:, 1:]}
     job = samebits.Job(model, data, samebits.Train(1, 4), weights=weights)
     if not is_recorded:
-        del job.sources[UNFED]
+        job.sources = without(job.sources, "unfed_arguments")
     samebits.train_reference(job, tmp_path)
     assert samebits.generate(tmp_path, [[3] * 3], max_tokens=1, ranks=1)
     if is_recorded:

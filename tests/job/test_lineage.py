@@ -19,6 +19,7 @@ from samebits.store.log.run_log import RunLog
 from tests.data.tokenizers import byte_level
 from tests.interop.export.test_exported_folders import MODELS, trained
 from tests.job.begun import assert_only_resumes
+from tests.jobs import without
 from tests.models.folders import edit_config
 
 IDS = np.arange(36).reshape(4, 9)
@@ -108,7 +109,7 @@ def test_a_misnamed_tensor_is_refused(home):
     samebits.fork(home / "run", job, home / "fork", step=1)
     del weights["final_norm.weight"]  # as the refusal advises
     samebits.train_reference(Job(Policy().lm, ROWS, Train(2, 4), weights=weights), home / "anew")
-    assert RunLog.open(home / "anew").sources()["tokenizer"]
+    assert RunLog.open(home / "anew").sources().tokenizer
 
 
 def test_a_forward_that_opens_a_file_only_resumes_its_run(tmp_path):
@@ -241,7 +242,7 @@ def test_a_state_dict_brings_its_runs_tokenizer(home, monkeypatch):
     monkeypatch.setitem(MODELS, "first", MODELS["tuned"])
     weights = samebits.state_dict(trained(home, "first", chat := with_a_template(home, "chat")))
     job = Job(samebits.pretrained(home / "base")[0], ROWS, Train(1, 4), weights=weights)
-    assert job.sources["tokenizer"]["source"] == str(chat)
+    assert job.sources.tokenizer["source"] == str(chat)
 
 
 @pytest.mark.parametrize("by_a_script", [False, True])
@@ -253,7 +254,7 @@ def test_a_forks_config_that_names_no_tokenizer_gets_its_parents(home, monkeypat
         samebits.train_reference(job, parent := home / "second")
     longer = {"overrides": ["train.steps=9"], "reshuffle": True}
     samebits.fork(parent, home / "tuned.toml", home / "fork", **longer)
-    assert RunLog.open(home / "fork").sources()["data"]["tokenizer"] == str(chat)
+    assert RunLog.open(home / "fork").sources().data["tokenizer"] == str(chat)
 
 
 def test_so_does_the_fork_of_a_run_whose_data_has_no_tokenizer(home, monkeypatch):
@@ -263,7 +264,7 @@ def test_so_does_the_fork_of_a_run_whose_data_has_no_tokenizer(home, monkeypatch
     samebits.train_reference(home / "tuned.toml", home / "second", overrides=keys)
     longer = {"overrides": ["train.steps=9"], "reshuffle": True}
     samebits.fork(home / "second", home / "tuned.toml", home / "fork", **longer)
-    assert RunLog.open(home / "fork").sources()["data"]["tokenizer"] == str(chat)
+    assert RunLog.open(home / "fork").sources().data["tokenizer"] == str(chat)
 
 
 @pytest.mark.slow
@@ -349,7 +350,9 @@ def test_an_earlier_runs_weights_need_no_hub(home, monkeypatch):
         raise Unavailable("The hub is down.")
 
     model, weights = samebits.pretrained(home / "base")
-    del (job := Job(model, ROWS, Train(1, 4), weights=weights)).sources["context_length"]
+    job = Job(model, ROWS, Train(1, 4), weights=weights)
+    assert job.sources.context_length
+    job.sources = without(job.sources, "context_length")
     samebits.train_reference(job, home / "run")
     monkeypatch.setattr(hub, "fetch", fetch)
     arrays = samebits.state_dict(home / "run")

@@ -15,6 +15,7 @@ from samebits.models.files import read_arrays
 from samebits.models.gpt2 import GPT2, GPT2Config
 from samebits.models.llama import Llama, LlamaConfig
 from tests.frozen.starting_weights import SQUARE, STORED, TwoLayers, data_of
+from tests.jobs import without
 
 pytestmark = pytest.mark.filterwarnings("error:.*not used")
 TOKENS = Zipf(seq=5, vocab=11)
@@ -72,7 +73,7 @@ class Twice(nn.Module):
 def test_and_an_own_models_in_a_run_that_recorded_no_ties(tmp_path):
     given = {"up.weight": SQUARE, "copy.weight": SQUARE}
     job = Job(Twice(), POINTS, Train(2, 2), weights=given)
-    del job.sources["tied"], job.sources["mended"]
+    job.sources = without(job.sources, "tied", "mended")
     samebits.train_reference(job, tmp_path)
     back = samebits.state_dict(tmp_path)
     assert not np.array_equal(back["up.weight"], SQUARE)

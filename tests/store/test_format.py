@@ -12,6 +12,7 @@ from blake3 import blake3
 from xxhash import xxh3_128
 
 import samebits
+from samebits.sources import Sources
 from samebits.store import open_store
 from samebits.store.log.entries import Rewound
 from samebits.store.log.run_log import RunLog
@@ -24,7 +25,7 @@ HEAD = "e6737d4366a930e930cf4a978fe73a74f3745431d241bca36f9a673cb2996664"
 
 def test_the_frozen_store_opens_and_goes_on(tmp_path):
     log = RunLog.open(shutil.copytree(FROZEN, tmp_path / "run"))
-    assert log.head == HEAD and log.sources() == {"data": {"kind": "zipf"}}
+    assert log.head == HEAD and log.sources() == Sources(data={"kind": "zipf"})
     kinds = {type(record.entry).__name__ for record in log.history()}
     assert kinds == {"Start", "Generation", "Steps", "Saved", "Retired", "Ended", "Rewound"}
     assert log.steps() == [record_of(step) for step in (3, 4, 6, 7)]  # 5 was in the lost entry

@@ -23,6 +23,7 @@ from samebits.job.amended import HostJob
 from samebits.job.data_finder import DataFinder, Era, OtherData, eras_of, memo_of, moved
 from samebits.job.deferred_weights import deferred_weights
 from samebits.models.trained import lineage
+from samebits.sources import Sources
 from samebits.spec import Place, vocab_of
 from samebits.store import Store
 from samebits.store.log.held_out import HeldOut, held_out_for
@@ -47,7 +48,7 @@ def stored_job(
     run recorded it.
     """
     log = RunLog.open(run)
-    if data is None and "data" not in log.sources() and not log.spec_after(()).fed:
+    if data is None and not log.sources().data and not log.spec_after(()).fed:
         raise Refused(f"The data of {log.store.url} came from a script, so pass it as `data`.")
     given = None
     if data is not None:
@@ -64,7 +65,7 @@ def stored_job(
         if weights is not None and not stored_weights(log.store, era.spec.weights):
             require_fingerprint(weights, {era.spec.weights}, memo)
         job = _job(era, data, weights, memo)
-    if held_out is None and held_out_sets is None and "data" in era.sources:
+    if held_out is None and held_out_sets is None and era.sources.data:
         try:
             _hold_out_as_last_time(job, era, {}, {}, {})
             return job
@@ -89,7 +90,7 @@ def from_the_run(
     Its layout and its least number of hosts hold only for a host that is `joining` it.
     """
     log = RunLog.open(run, timeout)
-    last = log.state.current.settings if log.state.current else log.sources().get("settings", {})
+    last = log.state.current.settings if log.state.current else (log.sources().settings or {})
     if not joining:
         last = {key: last[key] for key in last if not key.startswith(_OF_THE_CLUSTER)}
     if "layout.isa" in log.state.settings:  # An amended one holds only on the hosts that have it.
@@ -101,12 +102,12 @@ def from_the_run(
         raise Refused(f"Without a config, {min(fixed)} can't be set here. Use samebits amend.")
     settings = config.convert(tables, Settings)
     is_fed = bool(log.spec_after(()).fed)
-    if is_fed and (keys or sets or log.sources().keys() & {"held_out", "held_out_sets"}):
+    if is_fed and (keys or sets or log.sources().held_out or log.sources().held_out_sets):
         raise Refused(
             f"{log.store.url} has a feed, so only a script can give it held-out data. Train "
             "samebits.stored_job(run, held_out=...), or run the run's own script."
         )
-    if "data" not in log.sources() and not is_fed:
+    if not log.sources().data and not is_fed:
         raise Refused(
             f"The data of {log.store.url} came from a script. Run that script, with "
             "samebits.stored_job(run, data) as its job if the model's code has changed."
@@ -131,8 +132,8 @@ def records_settings(log: RunLog) -> bool:
     Release 0.3.0 was the first to record settings, and samples, but not for a new fork.
     """
     if (current := log.state.current) is None:
-        return log.state.origin is None or "settings" in log.sources()
-    return bool(current.settings) or "samples" in log.sources()
+        return log.state.origin is None or log.sources().settings is not None
+    return bool(current.settings) or log.sources().samples is not None
 
 
 def _keys(tables: Table, section: str) -> Table:
@@ -182,12 +183,12 @@ def _hold_out(job: Job, held_out: Any, sets: Mapping[str, Any]) -> None:
         job.held_out_fingerprint = job.held_out.seal()
     job.hold_out(sets)
     sealed = {name: each.seal() for name, each in job.held_out_sets.items()}
-    job.sources = job.sources | {"held_out_sets": sealed}
+    job.sources = replace(job.sources, held_out_sets=sealed)
 
 
 def _hold_out_as_last_time(job: Job, era: Era, keys: Table, files: Table, sets: Table) -> HeldOut:
     """`files` and `sets` are keys that name other held-out data, and `keys` the rest of [data]."""
-    log, vocab, training = era.log, vocab_of(era.spec), era.sources["data"]
+    log, vocab, training = era.log, vocab_of(era.spec), era.sources.data
     last = held_out_for(log, era.sources, log.state.current, search="held_out" not in files)
     tokenizer = {"tokenizer": keys["tokenizer"]} if "tokenizer" in keys else {}
     table, held_out = None, held_out_rows(job.data)
@@ -209,7 +210,7 @@ def _hold_out_as_last_time(job: Job, era: Era, keys: Table, files: Table, sets: 
         opened, tables = named_sets(tables, training, Path.cwd(), vocab, kept=kept)
     except Refused as problem:
         raise moved(problem, "--set held_out.NAME.files=PATH") from None
-    lineage.require_no_other_tokens({"held_out_tables": tables}, era.sources)
+    lineage.require_no_other_tokens(Sources(held_out_tables=tables), era.sources)
     for name, dataset in opened.items():
         if name in kept and last.sets.get(name) not in (dataset.seal(), None):
             raise Refused(
@@ -217,4 +218,4 @@ def _hold_out_as_last_time(job: Job, era: Era, keys: Table, files: Table, sets: 
                 f"take it as it is, name it with --set held_out.{name}.files=PATH."
             )
     _hold_out(job, held_out, opened)
-    return HeldOut(job.held_out_fingerprint, table, tables, job.sources["held_out_sets"])
+    return HeldOut(job.held_out_fingerprint, table, tables, job.sources.held_out_sets)

@@ -46,6 +46,7 @@ from samebits.models.trained.lineage import require_the_runs_tokenizer
 from samebits.planning.pipelines import check_stages
 from samebits.reference.imports import require_as_in_pytorch
 from samebits.results.record import StepRecord
+from samebits.sources import Sources
 from samebits.spec import Spec
 from samebits.store import Store, open_store
 from samebits.store.evidence.findings import forget_finding, unlogged_findings
@@ -218,20 +219,20 @@ def resolve_for(
     return resolve(job, overrides, partial(recorded_sources, run, timeout), stored, to_train)
 
 
-def recorded_sources(run: str | PathLike[str], timeout: float) -> config.Table:
+def recorded_sources(run: str | PathLike[str], timeout: float) -> Sources:
     """Where the run found its inputs when it began, and the named sets that a restart brought.
 
     Damage is for its start to report.
     """
-    sources: config.Table = {}
+    sources = Sources()
     store = open_store(run)
     store.timeout = timeout
     with suppress(Damaged):
         log = RunLog(store)
         sources = log.sources()
         if brought := held_out_in(log.store, log.state.current):
-            tables = sources.get("held_out_tables", {}) | brought.tables
-            sources = sources | {"held_out_tables": tables}
+            tables = sources.held_out_tables | brought.tables
+            sources = replace(sources, held_out_tables=tables)
     return sources
 
 

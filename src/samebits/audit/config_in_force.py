@@ -26,15 +26,15 @@ def config_of(run: str | PathLike[str], step: int | None = None) -> Table:
     era = era_after(log, state.amendments_before(step or state.step + 1))
     spec, sources, generation = era.spec, era.sources, _generation(log, step or state.step + 1)
     tables: Table = {}
-    if "data" in sources:
+    if sources.data:
         held_out = held_out_for(log, sources, generation, search=False)
-        data = sources["data"]
+        data = sources.data
         if held_out.table or held_out.own:
             files = held_out.table or {"held_out": 0}
             data = data | {key: files.get(key) for key in ("held_out", "held_out_mask")}
-        tables = {"model": sources["model"], "data": data, "held_out": held_out.tables or None}
+        tables = {"model": sources.model, "data": data, "held_out": held_out.tables or None}
     tables |= {name: getattr(spec, name) for name in ("train", "optimizer", "schedule", "lora")}
-    own = generation.settings if generation else sources.get("settings", {})
+    own = generation.settings if generation else (sources.settings or {})
     amended = era.amendments[-1].settings if era.amendments else {}
     settings = own | (state.settings if is_next else amended)
     in_force: Table = _without_none(config.as_builtins(config.override(tables, settings), ""))

@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from samebits import text
 from samebits.audit.receipts import Audits, Replay, check
@@ -14,8 +15,8 @@ from samebits.audit.spot_checks import SpotCheckSummary, summarize
 from samebits.audit.status import Period, Run, at_work, describe_layout, period_of
 from samebits.audit.verify import Verification, check_run
 from samebits.errors import Damaged
-from samebits.job.kept_rows import KEPT_ROWS
 from samebits.results.record import StepRecord
+from samebits.sources import Sources
 from samebits.spec import Spec
 from samebits.store import Store, open_store
 from samebits.store.hashed import FORMAT
@@ -72,7 +73,7 @@ class Report(Struct, frozen=True):
     spec_hash: str
     spec: dict[str, Any]
     parameters: int
-    sources: dict[str, Any]
+    sources: Sources
     parent: Parent | None
     verification: Verification
     kept: tuple[int, ...]  # the checkpoints' steps
@@ -99,7 +100,7 @@ def gather(
     state = last_good_state(found)
     start = state.start or Start("")
     fields: dict[str, Any] = {}
-    sources: dict[str, Any] = {}
+    sources = Sources()
     parameters = 0
     with suppress(Damaged):  # The verification names it.
         if state.start:
@@ -107,7 +108,7 @@ def gather(
             fields = {k: v for k, v in msgspec.to_builtins(spec).items() if k != "graph"}
             parameters = sum(info.real_size for info in spec.graph.parameters)
             sources = read_sources(store, start)
-    sources.pop(KEPT_ROWS, None)  # A report is for people who may not see the data.
+    sources = replace(sources, kept_rows=None)  # A report is for people who may not see the data.
     return Report(
         url=store.url,
         written=round(time.time(), 3),
@@ -148,7 +149,7 @@ def _amended_data(
     store: Store, start: Start, amendments: Sequence[Amended]
 ) -> Iterator[AmendedData]:
     def data_of(entry: Start | Amended) -> tuple[str, dict[str, Any]]:
-        table = read_sources(store, entry).get("data", {})
+        table = read_sources(store, entry).data
         return Spec.decode(read_spec(store, entry)).data, table
 
     before: Start | Amended = start

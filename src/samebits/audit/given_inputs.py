@@ -101,7 +101,7 @@ def _inputs_for(
     keys = config.dotted(config.override({}, overrides))
     resolve = partial(_resolve, log, job, on_event)
     given, inputs = _job_and_files(eras, resolve, keys, memo)
-    if "data.tokenizer" in keys and not tokenizes(given.sources.get("data", {})):
+    if "data.tokenizer" in keys and not tokenizes(given.sources.data):
         raise Refused("Your config's data needs no tokenizer, so leave out data.tokenizer.")
     given = with_the_runs_rows(given, logs, on_few_rows)
     others = [era for era in eras if not has_spec(given, era)]
@@ -211,8 +211,8 @@ def _refuse_job(given: jobs.Job, log: RunLog, eras: Sequence[Era]) -> None:
             f"{era.first_step} against your job: {lines}. Give the job of the steps that you "
             "named, or of the stretches that were drawn, or only the data."
         )
-    source = era.log.sources().get("model", {}).get("weights")
-    is_same_source = source and source == given.sources.get("model", {}).get("weights")
+    source = era.log.sources().model.get("weights")
+    is_same_source = source and source == given.sources.model.get("weights")
     if is_same_source and replace(own.spec, weights=era.spec.weights) == era.spec:
         raise Refused(
             f"Your job is the run's, but {source} gives it other weights than when the run began. "

@@ -162,7 +162,7 @@ def named_weights(
 
 def _published(era: Era, keys: config.Table) -> models.Weights:
     weights = None
-    if isinstance(table := era.log.sources().get("model"), dict):
+    if table := era.log.sources().model:
         try:
             weights = models.from_table(table | keys, Path.cwd())[1]
         except Refused as error:

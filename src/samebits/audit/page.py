@@ -302,7 +302,7 @@ def _fingerprints(facts: Report) -> _Html:
     }
     hashes = ((label, _tag("code", value)) for label, value in rows.items() if value)
     kept = [("kept checkpoints", ", ".join(map(str, facts.kept)) or "none")]
-    sources: list[tuple[str, object]] = [*_data_rows(facts.sources.get("data", {}))]
+    sources: list[tuple[str, object]] = [*_data_rows(facts.sources.data)]
     for later in facts.amended_data:
         sources.append((f"data from step {later.first_step}", _tag("code", later.fingerprint)))
         sources += _data_rows(later.table)

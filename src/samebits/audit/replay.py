@@ -205,7 +205,7 @@ def _require_tokenizer_used(log: RunLog, names_tokenizer: bool) -> None:
     """Refuses a tokenizer for a run that read no text: nothing would be compared with it."""
     if log.state.origin:  # A fork's parent may have read text.
         return
-    if names_tokenizer and not any(tokenizes(x.sources.get("data", {})) for x in eras_of(log)):
+    if names_tokenizer and not any(tokenizes(x.sources.data) for x in eras_of(log)):
         raise Refused("No step of this run read a tokenizer, so leave out data.tokenizer.")
 
 

@@ -10,17 +10,18 @@ from contextlib import suppress
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
-from samebits.config import Table
 from samebits.data import Arrays, Dataset, Mixture, document_starts
-from samebits.data.dataset import CALLERS_ROWS, Rows
+from samebits.data.dataset import Rows
 from samebits.data.held_out_leaks import ranges_of
 from samebits.data.memo import confirmed, memo_for
 from samebits.data.recorded import sources_of
 from samebits.errors import Refused
 from samebits.job.data_finder import eras_of, memo_of
 from samebits.job.definition import Job
-from samebits.job.row_samples import ROW_SAMPLES, OnFewRows, checked_row_samples, refuse
+from samebits.job.row_samples import OnFewRows, checked_row_samples, refuse
+from samebits.sources import Sources
 from samebits.store.log.entries import Generation, Steps
 from samebits.store.log.run_log import RunLog
 from samebits.system import processes
@@ -28,17 +29,17 @@ from samebits.system import processes
 _COMPARED = 16  # rows
 
 
-def callers_rows(job: Job) -> Table:
+def callers_rows(job: Job) -> list[str] | None:
     """The record of which datasets a new run or a fork reads as release 0.3.0 did."""
-    if "data" in job.sources:
-        return {}
+    if job.sources.data:
+        return None
     every = [*sources_of(job.data).values(), job.held_out, *job.held_out_sets.values()]
-    return {CALLERS_ROWS: [each.seal() for each in every if each is not None and each.is_callers]}
+    return [each.seal() for each in every if each is not None and each.is_callers]
 
 
 def with_the_runs_rows(job: Job, logs: Sequence[RunLog], on_few_rows: OnFewRows = refuse) -> Job:
     """`job`, with its data as these runs have read it, and with its row samples."""
-    if job.sources.get("data", {}).get(document_starts.KEY):  # Its table says how it is read.
+    if job.sources.data.get(document_starts.KEY):  # Its table says how it is read.
         return job
     data, held_out = _as_they_read(job.data, logs), job.held_out
     # If all of a fork's token files have this release's documents, so must its held-out ones.
@@ -63,7 +64,7 @@ def with_the_runs_rows(job: Job, logs: Sequence[RunLog], on_few_rows: OnFewRows 
         job.data, job.held_out, job.held_out_sets, job._sealed = data, held_out, sets, False
     if samples := checked_row_samples(data, logs, on_few_rows):
         job = copy.copy(job)
-        job.sources = job.sources | {ROW_SAMPLES: samples}
+        job.sources = replace(job.sources, row_samples=samples)
         # A class may have stated another fingerprint since the job's spec was first read.
         job._sealed = job._sealed and data.seal() == job._spec.data
     return job
@@ -93,7 +94,7 @@ def as_the_runs_scored(held_out: Dataset, logs: Sequence[RunLog]) -> Dataset:
 
 def _has_callers_rows(log: RunLog) -> bool:
     sources = log.sources()
-    return log.state.start is not None and "data" not in sources and sources.get(CALLERS_ROWS) != []
+    return log.state.start is not None and not sources.data and sources.callers_rows != []
 
 
 def _as_they_read(data: Dataset, logs: Sequence[RunLog]) -> Dataset:
@@ -115,7 +116,7 @@ def _is_arrays(dataset: Dataset) -> bool:
 
 def _is_held_out_by(log: RunLog, dataset: Dataset) -> bool:
     sources = log.sources()
-    return dataset.seal() in (sources.get("held_out"), *sources.get("held_out_sets", {}).values())
+    return dataset.seal() in (sources.held_out, *sources.held_out_sets.values())
 
 
 def _as_known(source: Dataset, name: str | None, log: RunLog) -> Dataset:
@@ -125,7 +126,7 @@ def _as_known(source: Dataset, name: str | None, log: RunLog) -> Dataset:
     known: set[str] = set()
     for era in eras_of(log):
         sources = era.sources
-        corpora = [*sources.get("corpora", ()), *sources.get("trained_before", ())]
+        corpora = [*sources.corpora, *(sources.trained_before or ())]
         known.update(era.fingerprints, *(corpus["files"] for corpus in corpora))
     return source.known_as(known, memo_for(memo_of(log, read_only=True), name)) if known else source
 
@@ -142,9 +143,9 @@ def _as_read(source: Dataset, name: str | None, log: RunLog) -> Dataset:
     callers = source.as_the_callers()
     if callers is source or log.state.start is None:
         return source
-    if log.sources().get("data", {}).get(document_starts.KEY):  # This release began it.
+    if log.sources().data.get(document_starts.KEY):  # This release began it.
         return source
-    recorded = log.sources().get(CALLERS_ROWS)
+    recorded = log.sources().callers_rows
     every = {each for era in eras_of(log) for each in era.fingerprints}
     known = every if recorded is None else set(recorded)
     memo = memo_for(memo_of(log, read_only=True), name)
@@ -195,7 +196,7 @@ def _some_rows(dataset: Dataset) -> list[bytes]:
     return [values.tobytes() for values in dataset.read(np.array(spread)).values()]
 
 
-def with_the_runs_documents(data: Dataset, sources: Table) -> Dataset:
+def with_the_runs_documents(data: Dataset, sources: Sources) -> Dataset:
     """Token files, cut into documents as by a run that has these `sources`."""
     is_earlier = data.paths and document_starts.has_the_earlier_rule(sources)
     return data.as_the_callers() if is_earlier else data

@@ -18,7 +18,7 @@ from samebits.data.chunks import fingerprint_of
 from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.job.data_finder import eras_of, memo_of
-from samebits.job.row_samples import OTHER_ROWS_ADVICE, ROW_SAMPLES
+from samebits.job.row_samples import OTHER_ROWS_ADVICE
 from samebits.store.log.run_log import RunLog
 from samebits.store.once import check_once
 
@@ -36,7 +36,7 @@ def require_the_runs_rows(log: RunLog, job: Job, timeout: float, alone: bool, te
     if not _unrecorded(log, job) or state.step == state.first_step:
         return
     if state.saved < eras_of(log)[-1].spec.train.steps:
-        name = f"cluster/rows/{fingerprint_of(*sorted(job.sources[ROW_SAMPLES].values()))}"
+        name = f"cluster/rows/{fingerprint_of(*sorted(job.sources.row_samples.values()))}"
         check = partial(_redo_steps, log, job, state.step, alone, tell)
         with _refusing_other_rows(log, tell):
             check_once(log.store, name, timeout, check)
@@ -50,8 +50,8 @@ def require_the_parents_rows(log: RunLog, job: Job, last: int) -> None:
 
 
 def _unrecorded(log: RunLog, job: Job) -> set[str]:
-    stated = set(job.sources.get(ROW_SAMPLES, ()))
-    return stated and stated.difference(log.sources().get(ROW_SAMPLES, ()))
+    stated = set(job.sources.row_samples)
+    return stated and stated.difference(log.sources().row_samples)
 
 
 @contextmanager

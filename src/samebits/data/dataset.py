@@ -21,7 +21,6 @@ if TYPE_CHECKING:
 Batch = dict[str, NDArray[Any]]
 Indices = NDArray[np.int64]
 # In a run's sources: the fingerprints of the datasets that are still read `as_the_callers`.
-CALLERS_ROWS = "callers_rows"
 SHARED_SHUFFLE = "data"
 _WINDOW = 2048
 

@@ -1,9 +1,9 @@
 """How a run's rows are cut into documents: at a token, or (True) at boundaries beside the files."""
 
-from samebits.config import Table
 from samebits.data.dataset import Dataset, Rows
 from samebits.data.mixture import Mixture
 from samebits.data.tokens import Tokens
+from samebits.sources import Sources
 
 Ends = list[bool | int]
 
@@ -19,10 +19,10 @@ def document_ends(dataset: Dataset) -> Ends:
     return []
 
 
-def recorded_ends(sources: Table) -> Ends:
+def recorded_ends(sources: Sources) -> Ends:
     """The different ones of a run with these sources. Release 0.3.0 recorded none for a script."""
-    table = sources.get("data", {})
+    table = sources.data
     common = table.get("documents", False)
     ends = [own.get("documents", common) for own in table.get("sources", {}).values() or [table]]
-    ends = ends if table else sources.get("documents", [])
+    ends = ends if table else sources.documents
     return list({repr(end): end for end in ends if end is not False}.values())

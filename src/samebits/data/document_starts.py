@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.config import Table
-from samebits.data.dataset import CALLERS_ROWS
+from samebits.sources import Sources
 
 KEY = "tokenizer_starts"  # of a `[data]` table. Release 0.3.0 cut after every such token.
 HEAD = 1 << 18  # tokens that show which kind of data it is
@@ -36,14 +36,14 @@ def cuts_at_a_token(table: Table) -> bool:
     return any(not isinstance(own.get("documents", False), bool) for own in tables)
 
 
-def has_the_earlier_rule(sources: Table) -> bool:
+def has_the_earlier_rule(sources: Sources) -> bool:
     """Whether a run with these `sources` cuts after every such token, if it cuts at any."""
-    if table := sources.get("data"):
+    if table := sources.data:
         return cuts_at_a_token(table) and not table.get(KEY)
-    return bool(sources) and sources.get(CALLERS_ROWS) != []
+    return bool(sources) and sources.callers_rows != []
 
 
-def with_start_tokens(table: Table, sources: Table) -> Table:
+def with_start_tokens(table: Table, sources: Sources) -> Table:
     """A resolved `table` with the rule of the run that has these `sources`, or of a new run."""
     if KEY in table or not cuts_at_a_token(table) or has_the_earlier_rule(sources):
         return table

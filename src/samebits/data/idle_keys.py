@@ -8,13 +8,14 @@ from samebits.data.table import tokenizes
 from samebits.data.table_kinds import KINDS
 from samebits.data.text.tokenizer import BYTES
 from samebits.errors import Refused
+from samebits.sources import Sources
 
 
-def require_keys_read(sources: Table, earlier: Table) -> None:
+def require_keys_read(sources: Sources, earlier: Sources) -> None:
     """A value that the `earlier` sources of the run have too is left alone."""
-    table = sources.get("data", {})
+    table = sources.data
     for key, cause in _idle(table, sources) if table else ():
-        if table.get(key) != earlier.get("data", {}).get(key) and _is_set(table.get(key)):
+        if table.get(key) != earlier.data.get(key) and _is_set(table.get(key)):
             raise Refused(f"data.{key} has no effect, since {cause}. Leave it out.")
 
 
@@ -22,8 +23,8 @@ def _is_set(value: object) -> bool:
     return value is not None and value is not False and value != {}
 
 
-def _idle(table: Table, sources: Table) -> Iterator[tuple[str, str]]:
-    named = list(sources.get("held_out_tables", {}).values())
+def _idle(table: Table, sources: Sources) -> Iterator[tuple[str, str]]:
+    named = list(sources.held_out_tables.values())
     own = list(table.get("sources", {}).values())
     has_files = isinstance(table.get("held_out"), list)
     for key in ("dtype", "documents", "held_out") if own and not has_files else ():
@@ -43,5 +44,5 @@ def _idle(table: Table, sources: Table) -> Iterator[tuple[str, str]]:
     if name in (None, BYTES):
         for key in "tokenizer_revision", "tokenizer_built", "commits":
             yield key, "data.tokenizer names none on the hub"
-    elif hub.is_local(name, revision) and revision != sources.get("model", {}).get("revision"):
+    elif hub.is_local(name, revision) and revision != sources.model.get("revision"):
         yield "tokenizer_revision", f"the tokenizer is in the folder {name}"

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from samebits.config import Table
 from samebits.data.bare import require_only_tokens
 from samebits.data.bucket import File
 from samebits.data.dataset import Dataset
@@ -26,13 +25,14 @@ from samebits.data.masks import require_own_masks
 from samebits.data.separators import require_end_tokens
 from samebits.data.tokens import Tokens, head_of
 from samebits.errors import Refused
+from samebits.sources import Sources
 
 _MOST_FILES = 16  # of a dataset, evenly spread, whose first documents are looked at
 _OWN_BOUNDARIES = "Prepare it with --pack, and set documents = true for it."
 
 
 def require_sound_files(
-    datasets: Iterable[Dataset], but: Iterable[Dataset] = (), sources: Table | None = None
+    datasets: Iterable[Dataset], but: Iterable[Dataset] = (), sources: Sources | None = None
 ) -> None:
     """Refuses token files that would be read in another way than was meant, `but` for some.
 

@@ -4,7 +4,6 @@ from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
-from samebits.config import Table
 from samebits.data import hub
 from samebits.data.dataset import Dataset, Targets
 from samebits.data.formats import documents_beside
@@ -12,6 +11,7 @@ from samebits.data.table import tokenizer_of
 from samebits.data.text.tokenizer import as_list, load_tokenizer, settings_beside
 from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused, SamebitsError
+from samebits.sources import Sources
 
 _MOST_FILES = 16  # of a dataset, evenly spread, that are searched
 _SEARCHED, _READ = 1 << 22, 1 << 14  # tokens of each, in all and at a time
@@ -20,7 +20,7 @@ _LONG = 1 << 16  # tokens: a shorter file may be a part of one document
 _LLMC_STARTS = {50256: False, 128000: True}
 
 
-def require_end_tokens(datasets: Iterable[Dataset], sources: Table) -> None:
+def require_end_tokens(datasets: Iterable[Dataset], sources: Sources) -> None:
     """`datasets` are whole ones of a job that has these `sources`."""
     cut = [
         (whole, _some_files(whole), whole.end)
@@ -60,7 +60,7 @@ def _has(whole: Tokens | InMemoryTokens, file: Targets, token: int) -> bool:
 
 
 def _only_starts(
-    whole: Tokens | InMemoryTokens, files: list[Targets], token: int, sources: Table
+    whole: Tokens | InMemoryTokens, files: list[Targets], token: int, sources: Sources
 ) -> bool:
     """By the files' own ends, or by the tokenizer, since a shard may be cut anywhere."""
     opens = whole.stretches([(each.file, 0) for each in files], 1)[:, 0] == token
@@ -73,7 +73,7 @@ def _only_starts(
     return _LLMC_STARTS.get(token, bool(opens[0] or opens.mean() > 0.5))
 
 
-def _named_tokens(sources: Table) -> tuple[list[object], list[object]]:
+def _named_tokens(sources: Sources) -> tuple[list[object], list[object]]:
     """The start tokens and the end tokens of a job's tokenizer, or else of its model's config."""
     if not (name := tokenizer_of(sources)):
         return [], []

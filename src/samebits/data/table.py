@@ -33,6 +33,7 @@ from samebits.data.text.encoding import pieces
 from samebits.data.text.tokenizer import BYTES, RULES, TokenizerName, load_tokenizer
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf, end_token
 from samebits.errors import Refused, SamebitsError
+from samebits.sources import Sources
 
 MAX_TEXT = 64 << 20
 _MASK_NEEDS_FILES = "data.held_out_mask needs data.held_out to name token files."
@@ -144,7 +145,7 @@ def _datasets(table: Table, vocab: int, new: bool) -> tuple[Dataset, Dataset | N
 
 
 def _mixture(data: MixtureTable, vocab: int, new: bool) -> tuple[Dataset, Dataset | None]:
-    sources: dict[str, Any] = {}
+    sources: Table = {}
     kept: dict[str, Dataset] = {}
     common = {key: value for key, value in asdict(data).items() if key not in ("kind", "sources")}
     for name, own in sorted(data.sources.items()):
@@ -357,11 +358,11 @@ def pin(table: Table, model: Table, recorded: Table) -> Table:
     return table | {"tokenizer_built": loaded.built}
 
 
-def tokenizer_of(sources: Table) -> TokenizerName | None:
+def tokenizer_of(sources: Sources) -> TokenizerName | None:
     """The tokenizer of a run with these `[model]` and `[data]` tables, if they name one."""
-    data, model = sources.get("data", {}), sources.get("model", {})
-    if "tokenizer" in sources and "tokenizer" not in data and not tokenizes(data):
-        return TokenizerName(**sources["tokenizer"])  # inherited, with the weights
+    data, model = sources.data, sources.model
+    if sources.tokenizer and "tokenizer" not in data and not tokenizes(data):
+        return TokenizerName(**sources.tokenizer)  # inherited, with the weights
     default = BYTES if tokenizes(data) else model.get("pretrained")
     if not (name := data.get("tokenizer", default)):
         return None

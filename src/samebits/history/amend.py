@@ -24,6 +24,7 @@ from samebits.job.feeding import NO_WHOLE_MODEL
 from samebits.job.inheriting import RECIPE
 from samebits.optim.quanta import too_many_terms
 from samebits.planning.pipelines import check_stages
+from samebits.sources import Sources
 from samebits.spec import Spec, differences
 from samebits.store import open_store
 from samebits.store.checkpoints.retention import retention_of
@@ -36,7 +37,7 @@ from samebits.text import printable
 # The other keys of [train] decide the graph, or what a checkpoint holds.
 TRAIN_KEYS = ("steps", "batch", "ramp", "skip", "seed", "non_finite")
 # New data takes long to read, so a command that loses its slot reuses it. All else is checked anew.
-_CheckedData = dict[bytes, tuple[Spec, Table]]
+_CheckedData = dict[bytes, tuple[Spec, Sources]]
 
 
 def amend(
@@ -154,11 +155,11 @@ def _in_short(value: str) -> str:
     return value if len(value) <= 80 else f"{value[:80]}..."
 
 
-def _data_of(spec: Spec, sources: Table) -> tuple[object, ...]:
-    tokenizer = sources.get("data", {}).get("tokenizer")  # An export has it, even on token files.
+def _data_of(spec: Spec, sources: Sources) -> tuple[object, ...]:
+    tokenizer = sources.data.get("tokenizer")  # An export has it, even on token files.
     # Release 0.1.0 recorded no fingerprint of held-out files.
-    has_files = isinstance(sources.get("data", {}).get("held_out"), list)
-    return spec.data, spec.mixture, sources.get("held_out"), has_files, tokenizer
+    has_files = isinstance(sources.data.get("held_out"), list)
+    return spec.data, spec.mixture, sources.held_out, has_files, tokenizer
 
 
 def _is_news(key: str, settings: Table, was: Table) -> bool:

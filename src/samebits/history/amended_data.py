@@ -32,6 +32,7 @@ from samebits.history.overlap import checked_sources, with_ancestors
 from samebits.job import Job
 from samebits.job.data_finder import DataFinder, Era, memo_of
 from samebits.job.masks import fields_of_the_loss
+from samebits.sources import Sources
 from samebits.spec import Spec, vocab_of
 from samebits.store.log.held_out import HeldOut, held_out_for
 from samebits.text import first_few
@@ -41,7 +42,7 @@ _HELD_OUT = ("held_out", "held_out_mask")
 
 def with_data(
     era: Era, new: Spec, keys: Table, after: int, reshuffle: bool, evaluation: Evaluation
-) -> tuple[Spec, Table]:
+) -> tuple[Spec, Sources]:
     """`new` with the data that `keys` of `[data]` give the steps `after` one, and its sources."""
     old, sources = era.spec, era.sources
     keys = config.as_builtins(keys, "data")  # They are to be recorded.
@@ -49,7 +50,7 @@ def with_data(
         new, sources = _with_weights(new, sources, keys)
         _require_targets(era, new.after(old, after), after)
         return new, sources
-    if "data" not in sources:
+    if not sources.data:
         raise Refused(
             "The run's data came from a script, so only the weights of a mixture's sources can be "
             "amended. Fork the run."
@@ -58,14 +59,12 @@ def with_data(
     table = amended_table(sources, measured, keys)
     data, held_out = datasets.from_table(table, Path.cwd(), vocab_of(new))
     _require_read(new, data)
-    _require_sets_cut_alike(measured, sources["data"].get("documents"), table.get("documents"))
-    _require_sets_tokenized_alike(measured, sources["data"], table, vocab_of(new))
+    _require_sets_cut_alike(measured, sources.data.get("documents"), table.get("documents"))
+    _require_sets_tokenized_alike(measured, sources.data, table, vocab_of(new))
     job = Job.stored(new, data, sealed=False)
     job.held_out = held_out
-    job.sources = {key: sources[key] for key in sources if key != "held_out"} | {"data": table}
     # The hosts may have other named sets by now than the run's start recorded.
-    first_sets = {key: sources[key] for key in sources.keys() & {"held_out_tables"}}
-    job.sources |= {key: {} for key in first_sets}
+    job.sources = replace(sources, data=table, held_out=None, held_out_tables={})
     job.hold_out({})
     _require_apart_from(measured, data)
     if flaw := trained_held_out_rows(data, [] if held_out is None else [held_out]):
@@ -90,10 +89,11 @@ def with_data(
     job.with_spec(new.after(old, after)).require_targets(after, evaluation)
     for name, source in read_whole.items():  # so that no host reads it whole again
         source.seal(afresh(memo_for(memo_of(era.log), name)))
-    return new, recorded | first_sets | _held_out_as_recorded(sources, measured, table)
+    recorded = replace(recorded, held_out_tables=sources.held_out_tables)
+    return new, _with_the_held_out_of(sources, recorded) if measured.own else recorded
 
 
-def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
+def _with_weights(new: Spec, sources: Sources, keys: Table) -> tuple[Spec, Sources]:
     """The spec and sources with a mixture's new weights. The data keeps its fingerprint."""
     weights = {addressed(key)[0]: value for key, value in keys.items()}
     mixture = tuple(
@@ -105,13 +105,13 @@ def _with_weights(new: Spec, sources: Table, keys: Table) -> tuple[Spec, Table]:
     require_a_weight(mixture)
     for share in mixture:
         is_new = share.name in with_a_weight(mixture) - with_a_weight(new.mixture)
-        if is_new and share.data == sources.get("held_out"):
+        if is_new and share.data == sources.held_out:
             raise Refused(
                 f"The source {share.name} is the run's held-out data, which would be trained on. "
                 "To give it a weight, fork the run with other held-out data."
             )
-    if "data" in sources:
-        sources = sources | {"data": config.override(copy.deepcopy(sources["data"]), keys)}
+    if sources.data:
+        sources = replace(sources, data=config.override(copy.deepcopy(sources.data), keys))
     return _with_carried_shares(replace(new, mixture=mixture), new), sources
 
 
@@ -130,9 +130,9 @@ def _require_targets(era: Era, spec: Spec, after: int) -> None:
     Job.stored(spec, data).require_targets(after)
 
 
-def amended_table(sources: Table, measured: HeldOut, keys: Table) -> Table:
+def amended_table(sources: Sources, measured: HeldOut, keys: Table) -> Table:
     """The recorded one with `keys` set, and with the held-out files that the hosts last had."""
-    table = copy.deepcopy(sources["data"])
+    table = copy.deepcopy(sources.data)
     if measured.own and any(key in _HELD_OUT for key in keys):
         raise Refused(
             "The hosts have brought their own held-out data since the run began. To change it, "
@@ -146,15 +146,15 @@ def amended_table(sources: Table, measured: HeldOut, keys: Table) -> Table:
         table = as_a_mixture(table)
     table = datasets.resolve(config.override(table, keys), Path.cwd())
     table = with_start_tokens(table, sources)
-    return datasets.pin(table, sources.get("model", {}), sources["data"])
+    return datasets.pin(table, sources.model, sources.data)
 
 
-def _held_out_as_recorded(sources: Table, measured: HeldOut, table: Table) -> Table:
-    """The held-out files on record, which stay there while hosts bring their own."""
-    if not measured.own or not isinstance(sources["data"].get("held_out"), list):
-        return {}
-    kept = {key: sources["data"][key] for key in _HELD_OUT if key in sources["data"]}
-    return {"data": table | kept, "held_out": sources.get("held_out")}
+def _with_the_held_out_of(old: Sources, new: Sources) -> Sources:
+    """The held-out files on record stay there while hosts bring their own."""
+    if not isinstance(old.data.get("held_out"), list):
+        return new
+    kept = {key: old.data[key] for key in _HELD_OUT if key in old.data}
+    return replace(new, data=new.data | kept, held_out=old.held_out)
 
 
 def _require_read(spec: Spec, data: datasets.Dataset) -> None:
@@ -280,7 +280,7 @@ def _require_same_files(
     era: Era, name: str | None, recorded: str, keys: Table, new: datasets.Dataset
 ) -> None:
     """Keys may cut a source into other rows, but give it other tokens only by naming files."""
-    source = RecordedSource(era.sources["data"], name, {})
+    source = RecordedSource(era.sources.data, name, {})
     settings = {setting for each, setting in map(addressed, keys) if each in (name, None)}
     if settings & {"files", "kind"}:
         return

@@ -14,7 +14,6 @@ from samebits.audit.step_history import step_record
 from samebits.cluster.protocol.terms import not_default
 from samebits.compat.callers_rows import with_the_runs_rows
 from samebits.compat.old_rows import require_the_parents_rows
-from samebits.config import Table
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.history.forked_job import Given, eras_in_force, forked_job
 from samebits.history.forked_model import require_the_parents_tensors
@@ -29,6 +28,7 @@ from samebits.job.resuming import forking, resuming
 from samebits.models.trained import lineage
 from samebits.optim.optimizer import Floats
 from samebits.reference.imports import require_as_in_pytorch
+from samebits.sources import Sources
 from samebits.spec import Spec, differences
 from samebits.store import Store, open_store, probe
 from samebits.store.checkpoints.commit import commit_checkpoint
@@ -117,7 +117,7 @@ def fork(
     inherited = with_ancestors(source, source.sources(amendments))
     sources = checked_sources(old, inherited, checkpoint.step, job, reshuffle)
     sources |= lineage.inherited(sources, lineage.of_run(source.sources(amendments), old.graph))
-    sources["settings"] = not_default(settings)  # for a start without the config
+    sources = replace(sources, settings=not_default(settings))  # for a start without the config
     taken = Refused(f"{target.store.url} holds a run already. Fork into a new place.")
     if target.state.entries:
         raise taken
@@ -176,7 +176,7 @@ def fork(
     return parentage, _changes(eras[-1], new, sources)
 
 
-def _changes(era: Era, new: Spec, sources: Table) -> list[str]:
+def _changes(era: Era, new: Spec, sources: Sources) -> list[str]:
     placed = replace(new, start=era.spec.start, amends=era.spec.amends)
     return config_differences((era.spec, era.sources), (placed, sources))
 

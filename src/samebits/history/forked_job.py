@@ -18,7 +18,7 @@ from samebits.history.amended_data import amended_table
 from samebits.job import Job
 from samebits.job.data_finder import DataFinder, Era, eras_of, memo_of
 from samebits.job.deferred_weights import deferred_weights
-from samebits.job.inheriting import PASSED_OVER, RECIPE, with_data_table, with_the_amendments
+from samebits.job.inheriting import RECIPE, with_data_table, with_the_amendments
 from samebits.spec import Place, vocab_of
 from samebits.store.log.entries import RunState
 from samebits.store.log.held_out import HeldOut
@@ -47,7 +47,7 @@ def forked_job(
     if given is None:
         job, settings = _from_the_run(era, tables, step)
         current = era.log.state.current
-        last = current.settings if current else era.sources.get("settings", {})
+        last = current.settings if current else (era.sources.settings or {})
         inherited = last | inherited
     else:
         job, settings = _resolved(given, overrides, era)
@@ -62,7 +62,7 @@ def _resolved(
     """The user's job. It keeps earlier tokenizer rules only to go on with its parent's text."""
     sources = era.sources
     job, settings = jobs.resolve(given, overrides, lambda: sources)
-    table, parents = job.sources.get("data", {}), sources.get("data", {})
+    table, parents = job.sources.data, sources.data
     if not has_earlier_rules(table) or {*files_of(table)} & {*files_of(parents)}:
         return job, settings
     ours, theirs = ({x.data, *(share.data for share in x.mixture)} for x in (job.spec, era.spec))
@@ -71,13 +71,13 @@ def _resolved(
     unpinned = {
         key: parents[key] for key in parents.keys() - {"tokenizer_rules", "tokenizer_built"}
     }
-    return jobs.resolve(given, overrides, lambda: sources | {"data": unpinned})
+    return jobs.resolve(given, overrides, lambda: replace(sources, data=unpinned))
 
 
 def _from_the_run(era: Era, tables: Table, step: int) -> tuple[Job, Settings]:
     """The stored graph and data, with any keys that an amendment could set."""
-    sources = {key: value for key, value in era.sources.items() if key != PASSED_OVER}
-    if "data" not in sources:
+    sources = replace(era.sources, passed_over=[])
+    if not sources.data:
         raise Refused(
             f"The data of {era.log.store.url} came from a script. Fork it there, with its Job or "
             "with samebits.stored_job(run, data)."
@@ -93,7 +93,7 @@ def _from_the_run(era: Era, tables: Table, step: int) -> tuple[Job, Settings]:
         raise Refused(f"The run's starting weights have changed. {error}") from None
     job = Job.stored(spec, DataFinder(None, {}, memo).dataset(era), weights)
     job.sources, held_out = sources, HeldOut.of(sources)
-    table = amended_table(sources, held_out, keys) if keys else sources["data"]
+    table = amended_table(sources, held_out, keys) if keys else sources.data
     job = with_data_table(job, table)
     if job.draft.mixture != spec.mixture:
         job = job.with_spec(job.draft.with_the_newest_order())

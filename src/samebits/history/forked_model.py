@@ -14,7 +14,7 @@ def require_the_parents_tensors(store: Store, parent: Spec, step: int, job: Job)
 
     They are part of the job's own graph and starting weights, with which it later resumes the fork.
     """
-    if "captured_with" not in job.sources or not isinstance(job.weights, FromArrays):
+    if not job.sources.captured_with or not isinstance(job.weights, FromArrays):
         return
     if job.spec.weights == parent.weights or not (kept := stored_weights(store, parent.weights)):
         return

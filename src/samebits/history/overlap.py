@@ -45,22 +45,24 @@ from samebits.data.table import held_out_rows
 from samebits.data.text.documents import is_text
 from samebits.errors import Refused, SamebitsError
 from samebits.job import Job
-from samebits.job.batches import BATCHES
 from samebits.job.data_finder import Era, memo_of
 from samebits.job.masks import require_mask_read
 from samebits.job.padding import require_no_padding
 from samebits.models.trained import lineage
+from samebits.sources import Sources
 from samebits.spec import Spec, vocab_of
 from samebits.store.log.held_out import HeldOut, held_out_for
 from samebits.store.log.run_log import RunLog
 
-_KEY = "trained_before"  # in a fork's sources
 _TOKENS_OF = "the tokens of "
 
 
 def with_samples(
-    job: Job, inherited: Container[str] = (), memo: Memo | None = None, earlier: Table | None = None
-) -> Table:
+    job: Job,
+    inherited: Container[str] = (),
+    memo: Memo | None = None,
+    earlier: Sources | None = None,
+) -> Sources:
     """The sources to record, by which `job`'s files are known wherever they are later.
 
     They also say which batches an amendment may set, when the model's code is no longer at hand.
@@ -73,20 +75,20 @@ def with_samples(
     held_out = _held_out_sets_but(job, inherited)
     sources = sources_of(job.data).values()
     old = [each for each in sources if each.seal() in inherited]
-    require_keys_read(job.sources, earlier or {})
+    require_keys_read(job.sources, earlier or Sources())
     old_sets = [each for each in _held_out_sets(job) if each not in held_out]
     require_sound_files([*sources, *held_out], [*old, *old_sets], job.sources)
     require_boundaries_read(job.data, held_out)
-    batches = {BATCHES: job.other_batches.span} if job.other_batches else {}
+    batches = job.other_batches.span if job.other_batches else None
     samples = samples_of(files)
     _require_split_off(job, _held_out_sets(job))
     require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
     require_other_tokens(job.data, _held_out_sets(job), memo, () if held_out else old)
     samples |= token_samples_of(job.data)
-    return job.sources | batches | callers_rows(job) | {"samples": samples}
+    return job.sources | Sources(batches=batches, callers_rows=callers_rows(job), samples=samples)
 
 
-def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: bool) -> Table:
+def checked_sources(old: Spec, sources: Sources, step: int, job: Job, reshuffle: bool) -> Sources:
     """The sources to record for `job`, which takes over after `step` from a run with `sources`."""
     lineage.require_no_other_tokens(job.sources, lineage.of_sources(sources))
     used = old.rows_used(step)
@@ -116,7 +118,7 @@ def checked_sources(old: Spec, sources: Table, step: int, job: Job, reshuffle: b
         for each in _as_tokens([corpus], of_texts):
             by_file = dict(zip(each.files, each.samples, strict=True))
             unmatched = _require_unseen(each, by_file, unmatched, may_repeat)
-    return recorded | {_KEY: msgspec.to_builtins(trained)}
+    return replace(recorded, trained_before=msgspec.to_builtins(trained))
 
 
 def _last_files(job: Job, corpus: Corpus) -> set[str]:
@@ -178,12 +180,12 @@ def _is_of_token_files(corpus: Corpus) -> bool:
     return not any(file.startswith(_TOKENS_OF) or is_text(Path(file)) for file in corpus.files)
 
 
-def _token_samples(spec: Spec, sources: Table) -> Table:
+def _token_samples(spec: Spec, sources: Sources) -> Table:
     """The samples of a run's tokenized texts. Those that it didn't record are taken from disk."""
-    samples = dict(sources.get("samples", {}))
+    samples = dict(sources.samples or {})
     names = {share.data: share.name for share in spec.mixture}
-    for fingerprint in (names or [spec.data]) if "data" in sources else ():
-        source = RecordedSource(sources["data"], names.get(fingerprint), {})
+    for fingerprint in (names or [spec.data]) if sources.data else ():
+        source = RecordedSource(sources.data, names.get(fingerprint), {})
         if source.own.get("kind") == "text" and fingerprint not in samples:
             with suppress(SamebitsError):
                 samples |= token_samples_of(source.open(vocab_of(spec)))
@@ -243,25 +245,25 @@ def _new_held_out_sets(job: Job, eras: Sequence[Era]) -> list[Dataset]:
 
 
 def _held_out_sets_but(job: Job, known: Container[str | None]) -> list[Dataset]:
-    named = [(job.sources["held_out_sets"][name], each) for name, each in job.held_out_sets.items()]
+    named = [(job.sources.held_out_sets[name], each) for name, each in job.held_out_sets.items()]
     sets = [(job.held_out_fingerprint, job.held_out), *named]
     return [each for fingerprint, each in sets if each is not None and fingerprint not in known]
 
 
-def _may_be_the_first_releases(job: Job, held_out: Dataset, sources: Table) -> bool:
+def _may_be_the_first_releases(job: Job, held_out: Dataset, sources: Sources) -> bool:
     """Whether `held_out` may be that of a run of release 0.1.0, which has no fingerprint of it."""
-    if "edition" in sources:
+    if sources.edition:
         return False
-    if "data" not in sources or {*files_read(held_out)} == {*_named_held_out_files(sources)}:
+    if not sources.data or {*files_read(held_out)} == {*_named_held_out_files(sources)}:
         return True
     rows = held_out_rows(job.data)
     return rows is not None and rows.seal() == job.held_out_fingerprint
 
 
-def with_ancestors(log: RunLog, sources: Table) -> Table:
+def with_ancestors(log: RunLog, sources: Sources) -> Sources:
     """`sources` with what a fork's ancestors trained on, which 0.2.0 and earlier didn't record."""
     parent = log.state.start.parent if log.state.start else None
-    if parent is None or _KEY in sources:
+    if parent is None or sources.trained_before is not None:
         return sources
     try:
         earlier = RunLog.open(parent.url)
@@ -271,14 +273,14 @@ def with_ancestors(log: RunLog, sources: Table) -> Table:
     if spec.hash != parent.spec:
         return sources
     trained = _trained(spec, with_ancestors(earlier, earlier.sources()), parent.step)
-    return sources | {_KEY: msgspec.to_builtins(trained)}
+    return replace(sources, trained_before=msgspec.to_builtins(trained))
 
 
-def _trained(spec: Spec, sources: Table, step: int) -> list[Corpus]:
+def _trained(spec: Spec, sources: Sources, step: int) -> list[Corpus]:
     """What a run through `step`, and its ancestors, have trained on."""
     used = spec.rows_used(step)
     own = [each for each in _sampled(spec, sources) if each.data in used]
-    return list(dict.fromkeys(msgspec.convert(sources.get(_KEY, ()), list[Corpus]) + own))
+    return list(dict.fromkeys(msgspec.convert((sources.trained_before or ()), list[Corpus]) + own))
 
 
 def _trained_files(
@@ -314,18 +316,18 @@ def _shared(corpus: Corpus, files: Iterable[str], marks: set[str]) -> list[str]:
     return [file for file in corpus.files if known & {file, *marks_in(own.get(file, ()))}]
 
 
-def _sampled(spec: Spec, sources: Table) -> Iterator[Corpus]:
+def _sampled(spec: Spec, sources: Sources) -> Iterator[Corpus]:
     """A run's corpora with their samples. Those that it didn't record are taken from disk."""
     for corpus in _corpora(spec, sources):
-        found = sources.get("samples") or samples_of(list(filter(isfile, corpus.files)))
+        found = sources.samples or samples_of(list(filter(isfile, corpus.files)))
         samples = (with_those_of_its_text(x, tuple(found.get(x, ()))) for x in corpus.files)
         yield replace(corpus, samples=tuple(samples))
 
 
-def _corpora(spec: Spec, sources: Table) -> Iterator[Corpus]:
+def _corpora(spec: Spec, sources: Sources) -> Iterator[Corpus]:
     """A run's corpora, from its config's table, or else as its script's job recorded them."""
-    if not (table := sources.get("data")):
-        yield from msgspec.convert(sources.get("corpora", ()), list[Corpus])
+    if not (table := sources.data):
+        yield from msgspec.convert(sources.corpora, list[Corpus])
         return
     tables = {share.data: table["sources"][share.name] for share in spec.mixture}
     for fingerprint, own in (tables or {spec.data: table}).items():
@@ -361,15 +363,15 @@ def _held_out_sets(job: Job) -> list[Dataset]:
     return [each for each in (job.held_out, *job.held_out_sets.values()) if each is not None]
 
 
-def _named_held_out_files(sources: Table) -> list[str]:
-    files = sources.get("data", {}).get("held_out")
+def _named_held_out_files(sources: Sources) -> list[str]:
+    files = sources.data.get("held_out")
     return [*(files if isinstance(files, list) else ()), *_named_sets_files(sources)]
 
 
-def _named_sets_files(sources: Table) -> list[str]:
-    named = [table.get("files") for table in sources.get("held_out_tables", {}).values()]
+def _named_sets_files(sources: Sources) -> list[str]:
+    named = [table.get("files") for table in sources.held_out_tables.values()]
     return [file for files in named if isinstance(files, list) for file in files]
 
 
-def _held_out_fingerprints(sources: Table) -> set[str]:
-    return {sources.get("held_out", ""), *sources.get("held_out_sets", {}).values()}
+def _held_out_fingerprints(sources: Sources) -> set[str]:
+    return {(sources.held_out or ""), *sources.held_out_sets.values()}

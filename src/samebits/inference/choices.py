@@ -12,9 +12,8 @@ from msgspec.structs import replace
 from samebits.errors import Refused
 from samebits.graph.expressions import before_layout, expression
 from samebits.graph.graph import Graph, learning_nodes, needed_nodes
-from samebits.interop.pytorch.transformers_models import MODELS
 from samebits.models.trained.model import Trained
-from samebits.nn.tape import MARKED, OUTPUT, SEVERAL
+from samebits.nn.tape import MARKED, SEVERAL
 from samebits.runtime.decoding import logits_node
 from samebits.runtime.likelihood import Term, given_targets, has_frozen_output, terms
 from samebits.runtime.targets import before_broadcast
@@ -69,7 +68,7 @@ def require_no_temperature(trained: Trained) -> None:
     The factor may be a part of the model, or the temperature at which a policy samples.
     """
     graph, sources = trained.graph, trained.sources
-    if graph.output is None or sources.get(OUTPUT) == MARKED:
+    if graph.output is None or sources.output == MARKED:
         return
     node = graph.nodes[before_layout(graph.nodes, logits_node(graph))]
     numbers = [at for at in node.inputs if graph.nodes[at].op == "constant"]
@@ -77,9 +76,9 @@ def require_no_temperature(trained: Trained) -> None:
         return
     if (graph.constants[graph.nodes[numbers[0]].ints[0]].array() == 1).all():
         return
-    inner = [model["prefix"] for model in sources.get(MODELS, ())]
+    inner = [model["prefix"] for model in (sources.transformers_models or ())]
     is_outside = inner and not f"{node.layer}.".startswith(tuple(inner))
-    if is_outside or "architecture" in sources:
+    if is_outside or sources.architecture:
         problem = (
             f"The loss of {trained.name} scales the logits, as by a temperature, and no "
             "nn.output(x) says whether to sample before or after that."
@@ -118,7 +117,7 @@ def _is_settled(trained: Trained, graph: Graph, candidates: list[int]) -> bool:
     """
     if graph.output is None or has_frozen_output(graph):
         return False
-    recorded = trained.sources.get(OUTPUT)
+    recorded = trained.sources.output
     if recorded == MARKED or (_logits(graph) and candidates == [graph.output]):
         return True
     if recorded == SEVERAL or not (recorded or _has_one_use(graph, graph.output, candidates)):

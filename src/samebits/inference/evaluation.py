@@ -120,7 +120,7 @@ def evaluate(
                 out = Path(scratch, "text.npy")
                 pack = "documents" in trained.graph.fields
                 if field is None:
-                    field = trained_field(trained.sources.get("data", {}), files)
+                    field = trained_field(trained.sources.data, files)
                 done = prepare(paths, out, tokenizer=runner.tokenizer, field=field, pack=True)
                 paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
                 if done.mask:
@@ -223,8 +223,8 @@ def _totals(
 
 
 def _own_data(trained: Trained, seq: int | None) -> tuple[datasets.Dataset, str]:
-    table, held_out = trained.sources.get("data"), trained.held_out
-    if table is None:
+    table, held_out = trained.sources.data, trained.held_out
+    if not table:
         raise Refused(f"{trained.name} names no data of its own. Give it some to evaluate on.")
     if held_out.table:
         try:

@@ -6,8 +6,6 @@ An import's graph is for one length of row, and shows no longer window or branch
 from samebits.config import Table
 from samebits.errors import Refused
 from samebits.interop.hf import llama
-from samebits.interop.pytorch.model import MOVED_LAYERS, OWN_LINES
-from samebits.interop.pytorch.unfed_arguments import UNFED
 from samebits.models.llama import Llama
 from samebits.models.trained.lineage import MIXING, inherited_length
 from samebits.models.trained.model import Trained
@@ -23,7 +21,6 @@ _COMPARED = (
     "gpt_oss qwen3_5_moe_text qwen3_moe qwen3_next seed_oss smollm3 stablelm starcoder2 vaultgemma"
 )
 _MULTIMODAL = ("gemma3", "qwen3_5", "qwen3_5_moe")  # On text, these are their text models.
-_EDITS = ("own_code", OWN_LINES, MOVED_LAYERS)  # keys of the sources
 MAX_POSITIONS = 1 << 20
 
 
@@ -52,13 +49,15 @@ def decoded_limit(trained: Trained) -> int:
 
 def captured_limit(trained: Trained) -> int | None:
     """The most positions for which the graph computes what the module would."""
-    graph, keys = trained.graph, trained.sources.get("transformers", {})
+    graph, keys = trained.graph, trained.sources.transformers
     mixing = [node for node in graph.nodes if node.op in MIXING]
     if not trained.imported or not mixing:
         return None
     rows = min(graph.types[node.inputs[0]].shape[1] for node in mixing)
     # Releases up to 0.3.0 recorded none of these keys, so their runs may have any code.
-    may_be_edited = UNFED not in trained.sources or any(map(trained.sources.get, _EDITS))
+    sources = trained.sources
+    edits = sources.own_code, sources.own_lines, sources.moved_layers
+    may_be_edited = sources.unfed_arguments is None or any(edits)
     if may_be_edited or not _is_compared(keys):
         return rows
     window = keys.get("window_size")

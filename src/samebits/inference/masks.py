@@ -12,7 +12,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.ops.attention import Settings
 from samebits.inference.ranks import RankState
-from samebits.interop.pytorch.unfed_arguments import OF_TOKENIZERS, UNFED
+from samebits.interop.pytorch.unfed_arguments import OF_TOKENIZERS
 from samebits.job.padding import counts_padding, is_numbered_from_zero, is_padded_at_the_end
 from samebits.models.trained.model import Trained
 
@@ -58,21 +58,23 @@ def is_the_runs(dataset: Dataset, trained: Trained) -> bool:
 
 def unread_fields(trained: Trained, dataset: Dataset) -> Unread:
     sources, graph = trained.sources, trained.graph
-    names, refusal = set(sources.get(UNFED, ())), _UNFED
+    names, refusal = set(sources.unfed_arguments or ()), _UNFED
     # Without the record, any field may have a meaning, unless the run itself had this dataset.
-    is_unknown = trained.imported and UNFED not in sources and not is_the_runs(dataset, trained)
+    is_unknown = (
+        trained.imported and sources.unfed_arguments is None and not is_the_runs(dataset, trained)
+    )
     if is_unknown:
         names, refusal = set(dataset.fields), _UNRECORDED
     names -= _TOKENS
     if "targets" in graph.fields:  # `require_within_mask` checks it.
         names.discard("mask")
-    if "transformers" in sources or trained.table:
-        if UNFED not in sources or "own_code" not in sources or "inputs" in graph.fields:
+    if sources.transformers or trained.table:
+        if sources.unfed_arguments is None or not sources.own_code or "inputs" in graph.fields:
             names |= OF_TOKENIZERS
-        if (sources.get("transformers", {}).get("type_vocab_size") or 0) <= 1:
+        if (sources.transformers.get("type_vocab_size") or 0) <= 1:
             names.discard("token_type_ids")
-        kind = "".join(sources.get("transformers", {}).get("architectures") or ())
-        is_stock = not is_unknown and "own_code" not in sources
+        kind = "".join(sources.transformers.get("architectures") or ())
+        is_stock = not is_unknown and not sources.own_code
         is_causal_lm = is_stock and kind.endswith("ForCausalLM")
         is_edited = not is_unknown and not is_stock and kind.endswith("ForCausalLM")
         return Unread(names, is_causal_lm=is_causal_lm, may_be_causal=is_edited, refusal=refusal)

@@ -18,6 +18,7 @@ from samebits.interop.hf.load import PublishedWeights
 from samebits.interop.pytorch.model import Imported
 from samebits.models.trained.addresses import holds_weights
 from samebits.models.trained.model import Trained
+from samebits.sources import Sources
 from samebits.store.log.records import has_log
 from samebits.userfiles import expanded
 
@@ -84,7 +85,7 @@ def _published(source: str | os.PathLike[str]) -> Trained:
         train=_PUBLISHED_TRAIN,
         graph=nn.trace(model, token_fields(seq), _PUBLISHED_TRAIN),
         table=models.to_table(model),
-        sources={"model": weights.origin},
+        sources=Sources(model=weights.origin),
         weights=weights,
     )
 

@@ -18,7 +18,6 @@ from samebits.inference.masks import Unread, require_plain, unread_fields
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.models.trained.model import Trained
-from samebits.nn.tape import OUTPUT
 from samebits.system import shared
 
 
@@ -40,7 +39,7 @@ def predict(
     runner = runner_for(source, step=step, ranks=ranks, tp=tp, threads=threads)
     trained, dataset = runner.trained, runner.as_read(datasets.as_dataset(data))
     graph = runner.graph_for(_as_in_training(trained, runner.fields_of(dataset)))
-    if output is None and OUTPUT not in trained.sources:  # Its release recorded no choice.
+    if output is None and trained.sources.output is None:  # Its release recorded no choice.
         require_no_temperature(trained)
     node = chosen_output(trained, graph, output)
     if graph is trained.graph:  # A built-in or published model's other graphs have one output.

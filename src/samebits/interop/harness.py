@@ -29,7 +29,7 @@ from samebits.inference.loaded import load
 from samebits.inference.prompts import template_of
 from samebits.inference.runner import StrPath
 from samebits.interop.hf.load import PublishedWeights
-from samebits.models.trained.lineage import GENERATION, lacking_generation
+from samebits.models.trained.lineage import lacking_generation
 
 _NEW_TOKENS = 256  # the harness's default
 _TOP_K = 50  # transformers' default
@@ -112,7 +112,7 @@ class SamebitsLM(TemplateLM):  # type: ignore[misc]
         tokens = (
             self._tokenizer_fingerprint(),
             trained.given_tokens,
-            trained.sources.get(GENERATION),
+            trained.sources.generation,
         )
         return _hash_of((samebits.__version__, model, tokens))
 

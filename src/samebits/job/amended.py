@@ -109,7 +109,7 @@ def _require_new_weights_apart(job: Job, era: Era) -> None:
     """Refuses a new weight for a source with held-out rows, which only a script's hosts know."""
     shares = era.spec.mixture
     new = with_a_weight(shares) - with_a_weight(job.spec.mixture)
-    if not new or "data" in era.sources or not isinstance(job.data, Mixture):
+    if not new or era.sources.data or not isinstance(job.data, Mixture):
         return
     training = Mixture(**{x.name: (job.data.sources[x.name], x.weights) for x in shares})
     for each in filter(None, (job.held_out, *job.held_out_sets.values())):
@@ -153,7 +153,7 @@ def for_the_run(job: Job, eras: Sequence[Era]) -> HostJob:
         known.add(rows.seal())
     if is_unsealed := _has_the_files_of_the_first_release(job, recorded[0]):
         known.add(job.held_out_fingerprint)
-    host.owns_held_out = job.held_out_fingerprint not in known or "data" not in first.sources
+    host.owns_held_out = job.held_out_fingerprint not in known or not first.sources.data
     _require_held_out_apart(host, eras)
     record = replace(host.held_out_record or HeldOut.of(job.sources), own=host.owns_held_out)
     if not _describes(record, job):
@@ -177,7 +177,7 @@ def _has_the_files_of_the_first_release(job: Job, first: HeldOut) -> bool:
 def _describes(record: HeldOut, job: Job) -> bool:
     """Whether the job's held-out data can be opened again from its tables, unlike a script's."""
     same = record.fingerprint == job.held_out_fingerprint
-    return "data" in job.sources and same and record.tables.keys() == job.held_out_sets.keys()
+    return bool(job.sources.data) and same and record.tables.keys() == job.held_out_sets.keys()
 
 
 def _require_held_out_apart(job: HostJob, eras: Sequence[Era]) -> None:
@@ -193,7 +193,7 @@ def _require_held_out_apart(job: HostJob, eras: Sequence[Era]) -> None:
             table = HeldOut.of(era.sources).table or {}
             held_out = held_out + files_of({"files": table.get("held_out", ())})
         if held_out:
-            require_apart(files_of(era.sources.get("data", {})), held_out)
+            require_apart(files_of(era.sources.data), held_out)
 
 
 def _with_steps(eras: Sequence[Era]) -> Iterable[Era]:

@@ -9,15 +9,15 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from samebits import nn
-from samebits.config import Table, Train
+from samebits.config import Train
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
 from samebits.interop.pytorch.model import Imported
 from samebits.models.trained.model import Trained
+from samebits.sources import Sources
 from samebits.spec import Spec
 
-BATCHES = "batches"  # in the sources: the least and most rows for which the graph is the model's
 _FAR = 1024  # rows, at least, in the largest batch that is tried
 
 
@@ -98,17 +98,20 @@ class OtherBatches:
         return True
 
 
-def graph_for(train: Train, old: Spec, sources: Table) -> Graph:
+def graph_for(train: Train, old: Spec, sources: Sources) -> Graph:
     """The graph that a fork would have, which differs from `old` only in its recipe."""
     if train.batch % old.graph.leaf_rows:
         raise Refused(f"train.batch must be a multiple of train.leaf_rows, {old.graph.leaf_rows}.")
     sizes = {train.batch} - {old.train.batch}
-    if "captured_with" in sources and train.ramp != old.train.ramp:  # It is to follow PyTorch.
+    if sources.captured_with and train.ramp != old.train.ramp:  # It is to follow PyTorch.
         sizes |= {rows for _, rows in train.ramp}
-    least, most = sources.get(BATCHES, (old.train.batch,) * 2)
-    if all(least <= rows <= most for rows in sizes) or Trained.at_start("", old, {}, None).table:
+    least, most = sources.batches or (old.train.batch,) * 2
+    if (
+        all(least <= rows <= most for rows in sizes)
+        or Trained.at_start("", old, Sources(), None).table
+    ):
         return with_batch(old.graph, train.batch)
-    if BATCHES not in sources:
+    if sources.batches is None:
         cause = "The release that began the run didn't check whether its model uses"
     elif least == most:
         cause = "The run's model uses"

@@ -7,6 +7,7 @@ from os import PathLike
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from samebits import config, models
 from samebits import data as datasets
@@ -27,6 +28,7 @@ from samebits.job.pinned_files import with_the_runs_files
 from samebits.models.arrays import kept_in_the_run
 from samebits.models.trained import lineage
 from samebits.models.trained.naming import starting_arrays
+from samebits.sources import Sources
 from samebits.spec import Spec, vocab_of
 from samebits.store.log.held_out import held_out_for
 from samebits.store.log.run_log import RunLog
@@ -50,21 +52,19 @@ class _File(Settings, frozen=True, kw_only=True):
     lora: models.LoRA | None = None
 
 
-class _Sources(msgspec.Struct):
+class _Mixture(msgspec.Struct):
     sources: config.Table = {}
 
 
-def _with_own_paths(
-    earlier: config.Table, table: config.Table, written: config.Table
-) -> config.Table:
+def _with_own_paths(earlier: Sources, table: config.Table, written: config.Table) -> Sources:
     """A run's sources, with this config's paths wherever those name the same starting weights.
 
     `table` is the `[model]` table as it was `written`, resolved.
     """
-    first = earlier.get("model", {})
+    first = earlier.model
     keys = {"weights", "pretrained"} & first.keys() & table.keys()
     same = {key: table[key] for key in keys if _is_same(first[key], table[key], written[key])}
-    return earlier | {"model": first | same} if same else earlier
+    return replace(earlier, model=first | same) if same else earlier
 
 
 def _is_same(recorded: str, resolved: str, written: str) -> bool:
@@ -85,10 +85,10 @@ def _with_the_runs_files(file: _File, base: Path, log: RunLog) -> _File:
     Held-out files are the run's only while it has hosts, since a restart may bring others.
     """
     recipe = file.train, file.optimizer, file.schedule
-    names = config.convert(file.data, _Sources, "data").sources.keys()
+    names = config.convert(file.data, _Mixture, "data").sources.keys()
     records = []
     for era in reversed(eras := eras_of(log)):
-        data = era.sources.get("data", {})
+        data = era.sources.data
         same_kind = data.get("sources", {}).keys() == names
         if not same_kind or (era.spec.train, era.spec.optimizer, era.spec.schedule) != recipe:
             continue
@@ -100,8 +100,8 @@ def _with_the_runs_files(file: _File, base: Path, log: RunLog) -> _File:
             record["held_out"] = held_out.tables
         records.append(record)
     tables = {"data": file.data, "held_out": file.held_out}
-    known = {str(path) for era in eras for path in files_of(era.sources.get("data", {}))}
-    return msgspec.structs.replace(file, **with_the_runs_files(tables, records, known, base))
+    known = {str(path) for era in eras for path in files_of(era.sources.data)}
+    return replace(file, **with_the_runs_files(tables, records, known, base))
 
 
 def _with_a_lost_folder(
@@ -117,42 +117,42 @@ def _with_a_lost_folder(
     return table
 
 
-def _holds_the_model(earlier: config.Table, table: config.Table, trains: bool) -> bool:
+def _holds_the_model(earlier: Sources, table: config.Table, trains: bool) -> bool:
     """Whether a run can stand in for this `[model]` table, and for what that names."""
     if table == {"kind": "stored"}:
         return bool(earlier)
-    first = earlier.get("model", {})
+    first = earlier.model
     is_spared = kept_in_the_run(earlier) or (trains and is_elsewhere(table))
     return is_spared and models.as_recorded(table, first) == first
 
 
-def _tokenizer_of_the_weights(handed_on: list[config.Table], base: config.Table) -> config.Table:
+def _tokenizer_of_the_weights(handed_on: list[Sources], base: config.Table) -> config.Table:
     """The keys of `[data]` for the starting weights' tokenizer, unless it is their base model's."""
-    nearest = lineage.with_the_tokenizer([*handed_on, lineage.of_sources({"model": base})])
-    if not nearest or nearest[lineage.TOKENIZER]["source"] == base["pretrained"]:
+    nearest = lineage.with_the_tokenizer([*handed_on, lineage.of_sources(Sources(model=base))])
+    if not nearest or nearest.tokenizer["source"] == base["pretrained"]:
         return {}
-    values = TokenizerName(**nearest[lineage.TOKENIZER])
+    values = TokenizerName(**nearest.tokenizer)
     return {key: x for key, x in zip(_TOKENIZER_KEYS, values, strict=True) if x is not None}
 
 
-def _require_known_tokens(handed_on: config.Table, may_have_more: bool) -> None:
+def _require_known_tokens(handed_on: Sources, may_have_more: bool) -> None:
     """Refuses to choose a tokenizer if it may not be the one that the weights had."""
     advice = "Set data.tokenizer to the one that they were trained with."
-    if may_have_more and lineage.TOKENIZER not in handed_on:
+    if may_have_more and not handed_on.tokenizer:
         raise Refused(f"The weights name no tokenizer, and may have added tokens. {advice}")
     try:
         unchanged_tokenizer(handed_on)
     except TokenizerChanged:
-        source = handed_on[lineage.TOKENIZER]["source"]
+        source = handed_on.tokenizer["source"]
         raise Refused(f"The weights' tokenizer in {source} has changed. {advice}") from None
 
 
-def _recorded_tokenizer(earlier: config.Table, table: config.Table) -> config.Table:
+def _recorded_tokenizer(earlier: Sources, table: config.Table) -> config.Table:
     """The same for a fork, or a run that has begun, whose starting weights may be gone."""
-    data = earlier.get("data", {})
-    if lineage.TOKENIZER in earlier and "tokenizer" not in data:  # It came with the weights.
+    data = earlier.data
+    if earlier.tokenizer and "tokenizer" not in data:  # It came with the weights.
         return _tokenizer_of_the_weights([lineage.of_sources(earlier)], table)
-    if data.get("tokenizer") == earlier.get("model", {}).get("pretrained"):
+    if data.get("tokenizer") == earlier.model.get("pretrained"):
         return {}
     return {key: data[key] for key in _TOKENIZER_KEYS if key in data}
 
@@ -164,7 +164,7 @@ def _open_data(
     try:
         return datasets.from_table(table, Path(), vocab)
     except Refused:
-        own = recorded().get("data", {})
+        own = recorded().data
         if any(own.get(key) != value for key, value in table.items()):
             raise
     return datasets.from_record(table, vocab)
@@ -173,7 +173,7 @@ def _open_data(
 def _named_sets(
     file: _File, training: config.Table, base: Path, vocab: int, recorded: Recorded
 ) -> tuple[dict[str, datasets.Dataset], config.Table]:
-    earlier = recorded().get("held_out_tables") if file.held_out else None
+    earlier = recorded().held_out_tables if file.held_out else None
     return named_sets(file.held_out, training, base, vocab, earlier)
 
 
@@ -181,22 +181,21 @@ def _with_stored_model(
     file: _File,
     base: Path,
     recorded: Recorded,
-    sources: config.Table,
+    sources: Sources,
     spec: Spec,
     weights: models.Weights | None,
 ) -> Job:
     if weights is None and spec.weights is not None:
-        weights = models.from_table(sources["model"], base)[1]
-    data, held_out = _open_data(sources["data"], vocab_of(spec), recorded)
+        weights = models.from_table(sources.model, base)[1]
+    data, held_out = _open_data(sources.data, vocab_of(spec), recorded)
     asked = {"train": file.train, "optimizer": file.optimizer, "schedule": file.schedule}
-    spec = msgspec.structs.replace(spec, **asked, lora=file.lora, mixture=data.shares)
+    spec = replace(spec, **asked, lora=file.lora, mixture=data.shares)
     job = Job.stored(spec, data, weights, sealed=False)
     job.held_out = held_out
-    sets, tables = _named_sets(file, sources["data"], base, vocab_of(spec), recorded)
+    sets, tables = _named_sets(file, sources.data, base, vocab_of(spec), recorded)
     job.hold_out(sets)
     # The fingerprints of held-out data are this job's to find, and it may have none.
-    job.sources = {key: sources[key] for key in sources if not key.startswith("held_out")}
-    job.sources["held_out_tables"] = tables
+    job.sources = replace(sources, held_out=None, held_out_sets={}, held_out_tables=tables)
     lineage.require_no_other_tokens(job.sources, sources)
     return job
 
@@ -205,7 +204,7 @@ def _with_stored_model(
 def load(
     path: str | PathLike[str],
     overrides: config.Overrides = (),
-    recorded: Recorded = dict,
+    recorded: Recorded = Sources,
     stored: Stored | None = None,
     to_train: ToTrain | None = None,
 ) -> tuple[Job, Settings]:
@@ -216,10 +215,12 @@ def load(
     with suppress(Damaged):  # which is for the run's start to report
         if log := to_train and to_train():
             file = _with_the_runs_files(file, base, log)
-            table = _with_a_lost_folder(table, file.model, log.sources().get("model", {}))
+            table = _with_a_lost_folder(table, file.model, log.sources().model)
     data_table = datasets.resolve(file.data, base, table.get("pretrained"))
     pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
-    earlier = recorded() if pinned or "weights" in table or cuts_at_a_token(data_table) else {}
+    earlier = (
+        recorded() if pinned or "weights" in table or cuts_at_a_token(data_table) else Sources()
+    )
     data_table = with_start_tokens(data_table, earlier)
     earlier = _with_own_paths(earlier, table, file.model)
     settings = Settings(file.checkpoint, file.layout, file.cluster, file.eval, file.trace)
@@ -235,10 +236,10 @@ def load(
                 "new place as data.tokenizer."
             )
     if stored and _holds_the_model(earlier, table, to_train is not None):
-        data_table = datasets.pin(data_table, earlier.get("model", {}), earlier.get("data", {}))
-        sources = earlier | {"data": data_table}
+        data_table = datasets.pin(data_table, earlier.model, earlier.data)
+        sources = replace(earlier, data=data_table)
         return _with_stored_model(file, base, recorded, sources, *stored()), settings
-    found = models.as_recorded(table, earlier.get("model", {}))
+    found = models.as_recorded(table, earlier.model)
     model, weights = models.from_table(found, base)
     if "weights" in table:
         arrays, found = starting_arrays(found)
@@ -247,11 +248,11 @@ def load(
         if inherits and not earlier:
             _require_known_tokens(arrays.lineage[0], "vocab" in table and tokenizes(data_table))
             data_table |= _tokenizer_of_the_weights(arrays.lineage, arrays.origin)
-    sources = {"model": weights.origin if weights else table}
-    sources["data"] = datasets.pin(data_table, sources["model"], earlier.get("data", {}))
+    origin = weights.origin if weights else table
+    sources = Sources(model=origin, data=datasets.pin(data_table, origin, earlier.data))
     vocab = model.vocab if isinstance(model, Imported) else model.config.vocab
-    data, held_out = _open_data(sources["data"], vocab, recorded)
-    sets, tables = _named_sets(file, sources["data"], base, vocab, recorded)
+    data, held_out = _open_data(sources.data, vocab, recorded)
+    sets, tables = _named_sets(file, sources.data, base, vocab, recorded)
     job = Job(
         model,
         data,
@@ -262,7 +263,7 @@ def load(
         lora=file.lora,
         held_out=held_out,
         held_out_sets=sets,
-        sources=sources | ({"held_out_tables": tables} if tables else {}),
+        sources=replace(sources, held_out_tables=tables),
     )
     return job, settings
 
@@ -270,7 +271,7 @@ def load(
 def resolve(
     job: Job | str | PathLike[str],
     overrides: config.Overrides = (),
-    recorded: Recorded = dict,
+    recorded: Recorded = Sources,
     stored: Stored | None = None,
     to_train: ToTrain | None = None,
 ) -> tuple[Job, Settings]:

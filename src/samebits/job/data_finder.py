@@ -16,6 +16,7 @@ from samebits.data.bucket import shared_listings
 from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.recorded import Named, RecordedSource, named_by, sources_of, with_files_listed
 from samebits.errors import Refused
+from samebits.sources import Sources
 from samebits.spec import Spec, vocab_of
 from samebits.store.log.description import specs_of
 from samebits.store.log.entries import Amended
@@ -33,7 +34,7 @@ class Era(NamedTuple):
     spec: Spec
 
     @property
-    def sources(self) -> Table:
+    def sources(self) -> Sources:
         return self.log.sources(self.amendments)
 
     @property
@@ -246,9 +247,9 @@ def _or_refusal(attempt: Callable[[], Result]) -> Result | Refused:
 
 def _own_sources(era: Era) -> Iterator[tuple[str, RecordedSource]]:
     sources = era.sources
-    if isinstance(table := sources.get("data"), dict):
+    if table := sources.data:
         for fingerprint, name in era.fingerprints.items():
-            yield fingerprint, RecordedSource(table, name, sources.get("samples", {}))
+            yield fingerprint, RecordedSource(table, name, (sources.samples or {}))
 
 
 def _recorded(era: Era, fingerprint: str) -> Iterator[RecordedSource]:

@@ -87,7 +87,7 @@ def is_elsewhere(model: Table) -> bool:
 def deferred_weights(log: RunLog) -> DeferredWeights | None:
     """None unless the run has a checkpoint, and its starting weights would have to be fetched."""
     sources = log.sources()
-    model, fingerprint = sources.get("model", {}), log.spec_after(()).weights
+    model, fingerprint = sources.model, log.spec_after(()).weights
     if not (fingerprint and log.state.saved and is_elsewhere(model)) or kept_in_the_run(sources):
         return None
     return DeferredWeights(model, fingerprint, memo_of(log, read_only=True))

@@ -9,6 +9,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from samebits import config, models, nn
@@ -31,25 +32,23 @@ from samebits.job.adapting import layers_for
 from samebits.job.batches import OtherBatches
 from samebits.job.checks import check_parameters
 from samebits.job.kept_rows import rows_to_keep
-from samebits.job.starting import as_weights, flaw_of, inherited, meant_for, parts_and_ties
+from samebits.job.starting import as_weights, flaw_of, meant_for, parts_and_ties, with_inherited
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import unclear_teacher, with_adapters
 from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import led_by_the_trained
 from samebits.models.weights import starting_rows
-from samebits.nn.tape import OUTPUT
 from samebits.nn.tracing import trace_with_choice
 from samebits.optim.quanta import too_many_terms
 from samebits.runtime.likelihood import has_frozen_output
 from samebits.runtime.targets import any_target
+from samebits.sources import EDITION, Sources
 from samebits.spec import ARITHMETIC, Spec, model_table
 from samebits.text import first_few
 
-_SOURCES_EDITION = 2  # Sources without it are those of release 0.1.0, and are read by its rules.
-_MENDED = "mended"  # Sources without it are those of a release up to 0.3.0.
 _ROWS_SEARCHED = 20_000  # for a first target, unless a batch has more
 # Gives the sources of the run that a job goes on with: none, if that run is new.
-Recorded = Callable[[], config.Table]
+Recorded = Callable[[], Sources]
 MakeRows = Callable[[int], Batch]  # calls a feed's function for a step
 # Gives that for a job, and for a function that has the working copy which each step reads.
 Feeder = Callable[["Job", Callable[[int], Mapping[str, NDArray[Any]]]], MakeRows]
@@ -94,14 +93,14 @@ class Job:
         lora: models.LoRA | None = None,
         held_out: Any = None,
         held_out_sets: Mapping[str, Any] | None = None,
-        sources: dict[str, Any] | None = None,
+        sources: Sources | None = None,
     ) -> None:
         weights = as_weights(weights, model)
         self.data = datasets.as_dataset(data, may_be_fed=True)
         self.held_out = None if held_out is None else to_score(held_out)
         train = config.convert(train, Train, "train")
         fields = self.data.fields
-        recorded = {"edition": _SOURCES_EDITION, _MENDED: 1}
+        recorded = Sources(edition=EDITION, mended=1)
         if isinstance(model, Imported):
             model = model.for_a_job(fields, train, weights, adapted=lora is not None)
             recorded = model.sources | recorded
@@ -109,8 +108,8 @@ class Job:
         self._new_run_flaw = model.new_run_flaw if isinstance(model, Imported) else flaw
         self.other_batches = OtherBatches(model, fields, train, graph, thawed=())
         weights = weights and meant_for(model, weights, train.seed)
-        sources = sources or ({"model": weights.origin} if weights else {})
-        self.sources: dict[str, Any] = sources | recorded | {OUTPUT: choice}
+        sources = sources or Sources(model=weights.origin if weights else {})
+        self.sources = replace(sources | recorded, output=choice)
         self._spec = Spec(
             ARITHMETIC,
             train,
@@ -128,14 +127,15 @@ class Job:
         self.sources |= parts_and_ties(model, self.weights)
         if lora is not None:
             self._adapt(model, config.convert(lora, models.LoRA, "lora"))
-        if "model" in self.sources:
-            self.sources["model"] = led_by_the_trained(self.sources["model"], model, self.graph)
-        self.sources |= inherited(model, self.graph, self.weights, self.sources)
+        if weights or self.sources.model:
+            origin = led_by_the_trained(self.sources.model, model, self.graph)
+            self.sources = replace(self.sources, model=origin)
+        self.sources = with_inherited(model, self.graph, self.weights, self.sources)
         if isinstance(self.weights, FromAdapter):
-            self.sources["adapter_base"] = self.weights.base
+            self.sources = replace(self.sources, adapter_base=self.weights.base)
             self.weights = self.weights.placed(self.graph, self._spec.lora)
         check_parameters(self._spec, model, self.weights)
-        self._spec = msgspec.structs.replace(
+        self._spec = replace(
             self._spec,
             use_offsets=self._spec.shares_integer_sums,
             median_quanta=self.graph.integer_sums,
@@ -179,17 +179,18 @@ class Job:
         if frozen & thawed or has_frozen_output(graph):
             fields, train = self.data.fields, self._spec.train
             try:
-                retraced, self.sources[OUTPUT], _ = trace_with_choice(model, fields, train, thawed)
+                retraced, choice, _ = trace_with_choice(model, fields, train, thawed)
             except Refused as error:
                 raise Refused(
                     f"A frozen model is traced again for its adapters, and then: {error} "
                     "If a cache is the cause, leave the freezing to LoRA."
                 ) from error
+            self.sources = replace(self.sources, output=choice)
             graph = with_adapters(retraced, lora, *layers)
             self.other_batches = OtherBatches(model, fields, train, retraced, thawed)
         if problem := unclear_teacher(plain, graph):
             raise Refused(problem)
-        self._spec = msgspec.structs.replace(self._spec, graph=graph, lora=lora)
+        self._spec = replace(self._spec, graph=graph, lora=lora)
 
     @classmethod
     def stored(
@@ -205,7 +206,7 @@ class Job:
         Unless it is `sealed`, they are computed again from `data` and `weights`.
         """
         job = cls.__new__(cls)
-        job.data, job.held_out, job.sources = data, None, {}
+        job.data, job.held_out, job.sources = data, None, Sources()
         job.held_out_sets, job.unchecked = {}, Unchecked()
         job.weights = weights and weights.fitted(spec.graph.parameters)
         job._spec, job._sealed = spec, sealed
@@ -242,9 +243,9 @@ class Job:
 
     def with_data(self, data: datasets.Dataset, held_out: datasets.Dataset | None) -> "Job":
         """The same model and starting weights on other data, which has the same fields."""
-        job = self.with_spec(msgspec.structs.replace(self._spec, mixture=data.shares))
+        job = self.with_spec(replace(self._spec, mixture=data.shares))
         job.data, job.held_out, job.held_out_fingerprint = data, held_out, None
-        job.sources = {key: value for key, value in self.sources.items() if key != "held_out"}
+        job.sources = replace(self.sources, held_out=None)
         job._sealed = False
         job.hold_out(self.held_out_sets)
         job._require_sound_inputs()
@@ -267,25 +268,27 @@ class Job:
         """Complete the spec with fingerprints. A `memo` spares reading large files twice."""
         if not self._sealed:
             weights = None if self.weights is None else self.weights.seal(memo)
-            self._spec = msgspec.structs.replace(
+            self._spec = replace(
                 self._spec, data=self.data.seal(memo), weights=weights, mixture=self.data.shares
             )
             # The memo could take held-out files for the training files, or for those that they
             # replace. Rows that were held out of the training files are sealed by now.
             if self.held_out is not None:
                 self.held_out_fingerprint = self.held_out.seal()
-                self.sources = self.sources | {"held_out": self.held_out_fingerprint}
+                self.sources = replace(self.sources, held_out=self.held_out_fingerprint)
             if sealed := {name: each.seal() for name, each in self.held_out_sets.items()}:
-                self.sources = self.sources | {"held_out_sets": sealed}
-            if "data" not in self.sources:
+                self.sources = replace(self.sources, held_out_sets=sealed)
+            if not self.sources.data:
                 corpora = msgspec.to_builtins(corpora_of(self.data, self._spec.data))
-                self.sources = self.sources | {"corpora": corpora}
+                self.sources = replace(self.sources, corpora=corpora)
                 if ends := document_ends(self.data):
-                    self.sources = self.sources | {"documents": ends}
-            self.sources = self.sources | rows_to_keep(self.graph, self.data, self.sources)
+                    self.sources = replace(self.sources, documents=ends)
+            if self.sources.kept_rows is None:
+                kept = rows_to_keep(self.graph, self.data, self.sources)
+                self.sources = replace(self.sources, kept_rows=kept)
             if hashes := tokenizer_hashes(self.sources):
-                hashes |= self.sources.get("tokenizer_hashes", {})
-                self.sources = self.sources | {"tokenizer_hashes": hashes}
+                hashes |= self.sources.tokenizer_hashes
+                self.sources = replace(self.sources, tokenizer_hashes=hashes)
             self._sealed = True
         return self._spec
 

@@ -7,6 +7,7 @@ from samebits.config import Table
 from samebits.errors import Refused
 from samebits.job.data_finder import Era
 from samebits.job.definition import Job
+from samebits.sources import Sources
 from samebits.spec import OTHER_CONTENTS, Spec, brief, differences
 from samebits.text import count, first_few
 
@@ -16,7 +17,7 @@ _OF_WEIGHTS = ("model.pretrained", "model.revision", "model.weights", "model.wei
 
 
 def config_differences(
-    a: tuple[Spec, Table], b: tuple[Spec, Table], form: str = "{} against {}"
+    a: tuple[Spec, Sources], b: tuple[Spec, Sources], form: str = "{} against {}"
 ) -> list[str]:
     """Like `differences`, for specs with their sources, which say what made an input differ."""
     lines: list[str] = []
@@ -24,9 +25,9 @@ def config_differences(
         subject = line.removesuffix(f": {OTHER_CONTENTS}")
         keys = []
         if subject == "starting weights":
-            keys = [line, *_keys(a[1], b[1], "model", form, _OF_WEIGHTS)]
-        elif subject != line and "data" in a[1] and "data" in b[1]:
-            keys = [x for x in _keys(a[1], b[1], "data", form, ()) if _is_of(subject, x)]
+            keys = [line, *_keys(a[1].model, b[1].model, "model", form, _OF_WEIGHTS)]
+        elif subject != line and a[1].data and b[1].data:
+            keys = [x for x in _keys(a[1].data, b[1].data, "data", form, ()) if _is_of(subject, x)]
         lines += keys or [line]
     return list(dict.fromkeys(lines))
 
@@ -36,7 +37,7 @@ def _is_of(subject: str, line: str) -> bool:
 
 
 def _keys(a: Table, b: Table, section: str, form: str, only: tuple[str, ...]) -> Iterator[str]:
-    left, right = (config.dotted({section: each.get(section, {})}) for each in (a, b))
+    left, right = (config.dotted({section: each}) for each in (a, b))
     for key in only or sorted(left.keys() | right.keys()):
         was, now = config.as_builtins([left.get(key), right.get(key)], key)
         name = key.rpartition(".")[2]
@@ -59,7 +60,7 @@ def _files(was: list[str], now: list[str], form: str) -> str:
 
 def require_the_runs_data(job: Job, eras: Sequence[Era]) -> None:
     """Refuses a config with data that the run never had. A leader couldn't name the files."""
-    if "data" not in job.sources or any(era.spec.data == job.spec.data for era in eras):
+    if not job.sources.data or any(era.spec.data == job.spec.data for era in eras):
         return
     lines = config_differences((eras[0].spec, eras[0].sources), (job.spec, job.sources))
     raise Refused(

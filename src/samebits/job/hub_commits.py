@@ -18,7 +18,7 @@ def at_the_runs_commit(job: Job, recorded: Recorded) -> Job:
     """`job`, with its published weights found as the run first found them."""
     if job.weights is None or "pretrained" not in (own := job.weights.origin):
         return job
-    if "weights" in own or not (earlier := recorded().get("model")):
+    if "weights" in own or not (earlier := recorded().model):
         return job
     origin, job = models.as_recorded(own, earlier), copy.copy(job)
     job.moved_branch = _moved_branch(own, earlier)
@@ -30,7 +30,7 @@ def at_the_runs_commit(job: Job, recorded: Recorded) -> Job:
     elif origin != own and not kept_in_the_run(job.sources):
         weights = models.from_table(origin, Path())[1]
         job.weights = weights and weights.fitted(job.graph.parameters)
-        job.sources, job._sealed = job.sources | {"model": origin}, False
+        job.sources, job._sealed = replace(job.sources, model=origin), False
     return job
 
 

@@ -17,15 +17,15 @@ from samebits import data as datasets
 from samebits.config import Table
 from samebits.data.recorded import sources_of
 from samebits.errors import Refused
-from samebits.job.batches import BATCHES, graph_for
+from samebits.job.batches import graph_for
 from samebits.job.checks import check_recipe
 from samebits.job.data_finder import Era
 from samebits.job.definition import Job
 from samebits.job.resuming import with_the_rules_of
+from samebits.sources import Sources
 from samebits.spec import Spec, vocab_of
 from samebits.store.log.run_log import RunLog
 
-PASSED_OVER = "passed_over"  # in a fork's sources: pairs of a `Key` and the value in its config
 RECIPE: dict[str, type[config.Section]] = {
     "train": config.Train,
     "optimizer": config.Optimizer,
@@ -41,7 +41,7 @@ def with_the_amendments(job: Job, eras: Sequence[Era], named: Collection[str]) -
 
     The dotted keys that the user has `named` stay as they are.
     """
-    has_tables = "data" in job.sources and "data" in eras[-1].sources
+    has_tables = bool(job.sources.data and eras[-1].sources.data)
     own = _values(job.draft, job.sources, has_tables)
     *earlier, now = (_values(era.spec, era.sources, has_tables) for era in eras)
     if passed_over := _passed_over(eras[0].sources):
@@ -56,9 +56,8 @@ def with_the_amendments(job: Job, eras: Sequence[Era], named: Collection[str]) -
     if stale:
         job = _with_values(job, own, {key: now.get(key) for key in stale}, eras[-1].spec)
     job = job.with_spec(job.draft)
-    job.sources = {key: value for key, value in job.sources.items() if key != PASSED_OVER}
-    if stale:
-        job.sources[PASSED_OVER] = [[list(key), own.get(key)] for key in sorted(stale)]
+    values = [(list(key), own.get(key)) for key in sorted(stale)]
+    job.sources = replace(job.sources, passed_over=values)
     return job
 
 
@@ -66,7 +65,7 @@ def as_it_was_forked(job: Job, log: RunLog) -> Job:
     """A fork's first job, if `job` is the one that `fork` was given. Otherwise `job` itself."""
     if not (passed_over := _passed_over(sources := log.sources())):
         return job
-    has_tables = "data" in job.sources and "data" in sources
+    has_tables = bool(job.sources.data and sources.data)
     own, spec = _values(job.draft, job.sources, has_tables), log.spec_after(())
     first = _values(spec, sources, has_tables)
     given = first | passed_over
@@ -77,7 +76,7 @@ def as_it_was_forked(job: Job, log: RunLog) -> Job:
     return _with_values(job, own, {key: first.get(key) for key in passed_over}, spec)
 
 
-def kept_amendments(sources: Table) -> list[str]:
+def kept_amendments(sources: Sources) -> list[str]:
     """The dotted keys in which a fork with these sources follows its parent, not its config."""
     return [".".join(key) for key in _passed_over(sources)]
 
@@ -88,19 +87,19 @@ def with_data_table(job: Job, table: Table) -> Job:
     if data.fields != job.data.fields:
         raise Refused("Rows of another length, or with other fields, need a config that has them.")
     job = job.with_data(data, held_out)
-    job.sources = job.sources | {"data": table}
+    job.sources = replace(job.sources, data=table)
     return job
 
 
-def _passed_over(sources: Table) -> Values:
-    return {tuple(key): value for key, value in sources.get(PASSED_OVER, ())}
+def _passed_over(sources: Sources) -> Values:
+    return {tuple(key): value for key, value in sources.passed_over}
 
 
-def _values(spec: Spec, sources: Table, has_tables: bool) -> Values:
+def _values(spec: Spec, sources: Sources, has_tables: bool) -> Values:
     """All that an amendment can set, as JSON gives it back. Of a script's data, that is weights."""
     tables = {name: asdict(getattr(spec, name)) for name in RECIPE}
     weights = {share.name: {"weight": share.weights} for share in spec.mixture}
-    tables["data"] = sources["data"] if has_tables else {"sources": weights}
+    tables["data"] = sources.data if has_tables else {"sources": weights}
     encoded = msgspec.json.encode(config.as_builtins(tables, ""))
     return dict(_flattened(msgspec.json.decode(encoded)))
 
@@ -149,7 +148,7 @@ def _with_values(job: Job, own: Values, amended: Values, run: Spec) -> Job:
         sections = {name: config.convert(tables[name], kind, name) for name, kind in RECIPE.items()}
         check_recipe(new := replace(old, **sections))
         if new.train.batch != old.train.batch:
-            span = {BATCHES: job.other_batches.span} if job.other_batches else {}
+            span = Sources(batches=job.other_batches.span if job.other_batches else None)
             new = replace(new, graph=graph_for(new.train, old, job.sources | span))
         job = job.with_spec(new)
         if any(key[0] == "data" for key in amended):

@@ -16,30 +16,30 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Constant
 from samebits.interop.hf.settings import text_settings
-from samebits.interop.pytorch.transformers_models import MODELS, TransformersModel
+from samebits.interop.pytorch.transformers_models import TransformersModel
 from samebits.job.comparison import ROWS_SEARCHED, most_rows
+from samebits.sources import Sources
 
-KEPT_ROWS = "kept_rows"  # in the sources: each field's values
 _MOST, _LEAST = 8, 2  # rows
 _MOST_BYTES = 2 << 20
 _LAYOUT = ("position_ids", "token_type_ids", "documents")
 
 
-def rows_to_keep(graph: Graph, data: Dataset, sources: Table) -> Table:
-    """The key for a run's sources. There is none for large rows, or if no export needs them."""
-    models = msgspec.convert(sources.get(MODELS, ()), list[TransformersModel])
-    if KEPT_ROWS in sources or data.is_fed or not any(model.stock_class for model in models):
-        return {}
+def rows_to_keep(graph: Graph, data: Dataset, sources: Sources) -> Table | None:
+    """Each field's values. There are none for large rows, or if no export needs them."""
+    models = msgspec.convert((sources.transformers_models or ()), list[TransformersModel])
+    if data.is_fed or not any(model.stock_class for model in models):
+        return None
     row_bytes = sum(np.empty(x.shape, x.dtype).nbytes for x in graph.fields.values())
     if _LEAST * row_bytes > _MOST_BYTES:
-        return {}
+        return None
     real = chosen_rows(graph, data, models[0].config, _MOST_BYTES // row_bytes)
     if sum(x.nbytes for x in real.values()) > _MOST_BYTES:
-        return {}
+        return None
     special = _special_tokens(models[0].config)
     rows = {name: _made_up(name, values, special) for name, values in real.items()}
     kept = {k: Constant(x.shape, graph.fields[k].dtype, x.tobytes()) for k, x in rows.items()}
-    return {KEPT_ROWS: msgspec.to_builtins(kept)}
+    return dict(msgspec.to_builtins(kept))
 
 
 def _special_tokens(config: Table) -> list[int]:
@@ -72,10 +72,10 @@ def _made_up(name: str, values: Array, special: list[int]) -> Array:
     return np.sort(ids) if "box" in name else ids  # No box may end before it begins.
 
 
-def kept_rows(sources: Table) -> Batch | None:
-    if KEPT_ROWS not in sources:
+def kept_rows(sources: Sources) -> Batch | None:
+    if sources.kept_rows is None:
         return None
-    fields = msgspec.convert(sources[KEPT_ROWS], dict[str, Constant])
+    fields = msgspec.convert(sources.kept_rows, dict[str, Constant])
     return {name: values.array() for name, values in fields.items()}
 
 

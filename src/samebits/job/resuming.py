@@ -2,12 +2,12 @@
 
 from msgspec.structs import replace
 
-from samebits.config import Table
 from samebits.data.table import has_earlier_rules
 from samebits.errors import Refused
 from samebits.graph.graph import NEWEST_RULES, Graph
 from samebits.job.definition import Job
 from samebits.models.lora import adapted, with_adapters
+from samebits.sources import Sources
 from samebits.spec import Spec, differences
 from samebits.store.log.run_log import RunLog
 
@@ -50,13 +50,13 @@ def with_the_rules_of(stored: Spec, spec: Spec) -> Spec:
 def _is_the_same_built_in(job: Job, stored: Spec, log: RunLog) -> bool:
     """Whether two configs, the job's and the run's, ask for the same trace of a built-in model."""
     own = job.spec
-    if own.graph == stored.graph or "data" not in job.sources or own.model is None:
+    if own.graph == stored.graph or not job.sources.data or own.model is None:
         return False
     ours, theirs = (
         (spec.model, spec.train, spec.lora, spec.data, spec.graph.parameters, spec.graph.fields)
         for spec in (own, stored)
     )
-    return ours == theirs and "data" in log.sources()
+    return ours == theirs and bool(log.sources().data)
 
 
 def has_only_newer_rules(job: Job, stored: Graph) -> bool:
@@ -98,7 +98,7 @@ def forking(job: Job, parent: Spec) -> Job:
     return job
 
 
-def kept_flaws(stored: Spec, retraced: Graph, sources: Table) -> str | None:
+def kept_flaws(stored: Spec, retraced: Graph, sources: Sources) -> str | None:
     """What to tell the user of a run that keeps arithmetic which a later release has mended."""
     graph, mended = stored.graph, stored.graph.with_rules(NEWEST_RULES)
     trained = [{x.name for x in each.parameters if x.trainable} for each in (graph, retraced)]
@@ -111,7 +111,7 @@ def kept_flaws(stored: Spec, retraced: Graph, sources: Table) -> str | None:
         "an earlier form of its routers": balances and retraced.nodes != graph.nodes,
         "LoRA on other layers than its patterns now mean": stored.lora and trained[0] != trained[1],
         "a way to tokenize, which a fork leaves by data.tokenizer_rules = 4": has_earlier_rules(
-            sources.get("data", {})
+            sources.data
         ),
         "a mixture that can lose a row of a source at each change of its weights": (
             len(changes) > _FEW_CHANGES and not stored.carried_shares

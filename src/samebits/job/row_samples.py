@@ -11,7 +11,6 @@ from samebits.data.recorded import sources_of
 from samebits.errors import Refused
 from samebits.store.log.run_log import RunLog
 
-ROW_SAMPLES = "row_samples"  # in a script's sources, by each dataset's fingerprint
 THREADS_ADVICE = (
     "A value that it computes once with PyTorch or NumPy, such as a mean, depends on the count of "
     "threads: set OMP_NUM_THREADS and OPENBLAS_NUM_THREADS to the count that the script had then, "
@@ -49,7 +48,7 @@ def checked_row_samples(
         samples[fingerprint] = sample
         whole, *rows = sample.split()
         for log in dict.fromkeys(logs):
-            first, *first_rows = log.sources().get(ROW_SAMPLES, {}).get(fingerprint, sample).split()
+            first, *first_rows = log.sources().row_samples.get(fingerprint, sample).split()
             if first == whole:
                 continue
             problem = (

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from samebits import models, nn
 from samebits.config import Table
@@ -17,8 +18,6 @@ from samebits.interop.hf.settings import EARLIER_ROPE_KEYS, positions_in
 from samebits.interop.pytorch.model import Imported
 from samebits.interop.pytorch.module_weights import with_modules_own
 from samebits.interop.pytorch.transformers_models import (
-    DRAWN_WITH,
-    EDITED,
     chosen_length,
     chosen_tokens,
 )
@@ -29,7 +28,8 @@ from samebits.models.peft import FromAdapter
 from samebits.models.published_parts import changing_weights, from_each_source
 from samebits.models.renaming import by_models_names
 from samebits.models.trained import lineage
-from samebits.models.trained.naming import FOREIGN, StateDict, starting_arrays
+from samebits.models.trained.naming import StateDict, starting_arrays
+from samebits.sources import Sources
 
 
 def as_weights(
@@ -63,26 +63,26 @@ def meant_for(model: nn.Module, weights: models.Weights, seed: int) -> models.We
     return weights
 
 
-def inherited(
-    model: nn.Module, graph: Graph, weights: models.Weights | None, sources: Table
-) -> Table:
-    """The keys of a run's sources that come with its weights, or else with its published model."""
+def with_inherited(
+    model: nn.Module, graph: Graph, weights: models.Weights | None, sources: Sources
+) -> Sources:
+    """`sources` with what comes with the run's weights, or else with its published model."""
     if weights is None:
-        return {}
-    origin = sources.get("model", {})
+        return sources
+    origin = sources.model
     if "pretrained" not in origin:
         origin = _published_origin(model, graph) or origin
-    handed_on = [*getattr(weights, "lineage", ()), lineage.of_sources({"model": origin})]
+    handed_on = [*getattr(weights, "lineage", ()), lineage.of_sources(Sources(model=origin))]
     lineage.require_no_other_tokens(sources, handed_on[0])
     keys = lineage.inherited(sources, *handed_on)
     if isinstance(model, Imported) and (
         own := positions_in(model.origin or {}) or chosen_length(model.module)
     ):
-        keys[lineage.CONTEXT] = own  # The user has set it.
+        keys = replace(keys, context_length=own)  # The user has set it.
     tables = (graph.nodes[x.inputs[1]].name for x in graph.nodes if x.op == "embedding")
     if "vocab" in origin and any(map(weights.lacks, tables)):
-        keys.pop(lineage.TOKENIZER, None)  # It lacks the added tokens.
-    return keys | lineage.base_generation(origin)
+        keys = replace(keys, tokenizer={})  # It lacks the added tokens.
+    return sources | keys | Sources(generation=lineage.base_generation(origin))
 
 
 def _published_origin(model: nn.Module, graph: Graph) -> Table | None:
@@ -101,19 +101,18 @@ def flaw_of(weights: models.Weights | None) -> str | None:
     return None
 
 
-def parts_and_ties(model: nn.Module, weights: models.Weights | None) -> Table:
-    """The keys of a run's sources by which `state_dict` and `export` name its tensors."""
+def parts_and_ties(model: nn.Module, weights: models.Weights | None) -> Sources:
+    """The part of a run's sources by which `state_dict` and `export` name its tensors."""
     parts = [{"prefix": prefix, "model": table_of(part)} for prefix, part in built_in_parts(model)]
-    keys = {
-        "architecture": parts[0] if parts and models.to_table(model) is None else None,
-        "other_architectures": parts[1:],
-        "tied": msgspec.to_builtins(weights.tied) if isinstance(weights, FromArrays) else None,
-        DRAWN_WITH: weights.seed if isinstance(weights, FromArrays) else None,
-        FOREIGN: _foreign_tensors(model, weights),
-        EDITED: _edited_settings(model, weights),
-        "adapter_held": sorted(weights.held) if isinstance(weights, FromAdapter) else None,
-    }
-    return {key: value for key, value in keys.items() if value}
+    return Sources(
+        architecture=parts[0] if parts and models.to_table(model) is None else {},
+        other_architectures=parts[1:],
+        tied=msgspec.to_builtins(weights.tied) if isinstance(weights, FromArrays) else {},
+        drawn_with=weights.seed if isinstance(weights, FromArrays) else 0,
+        foreign_tensors=_foreign_tensors(model, weights),
+        edited_settings=_edited_settings(model, weights),
+        adapter_held=sorted(weights.held) if isinstance(weights, FromAdapter) else [],
+    )
 
 
 def _foreign_tensors(model: nn.Module, weights: models.Weights | None) -> list[str]:
@@ -127,7 +126,7 @@ def _edited_settings(model: nn.Module, weights: models.Weights | None) -> Table:
     """The keys of a published module's config that a script has set."""
     if not (isinstance(model, Imported) and isinstance(weights, FromArrays)):
         return {}
-    before, now = weights.loaded_config, model.sources.get("transformers", {})
+    before, now = weights.loaded_config, model.sources.transformers
     keys = sorted(before.keys() | now.keys()) if before and now else ()
     edited = {key: now.get(key) for key in keys if now.get(key) != before.get(key)}
     origin = model.origin or {}  # The run records that only with the published weights.

@@ -24,6 +24,7 @@ from samebits.models.architecture import built_in_part
 from samebits.models.lazy_arrays import LazyArray, lazy_values
 from samebits.models.places import Placed, SourceRows, given_places
 from samebits.models.vocabulary import can_grow, grown
+from samebits.sources import Sources
 from samebits.text import first_few
 
 _PIECE_BYTES = 4 << 20
@@ -56,10 +57,10 @@ class WeightsIndex(Data, frozen=True):
         return msgspec.json.encode(self, order="sorted")
 
 
-def kept_in_the_run(sources: Table) -> bool:
+def kept_in_the_run(sources: Sources) -> bool:
     """Whether a run with these sources has its own copy of its starting weights."""
-    model = sources.get("model", {})
-    from_memory = "captured_with" in sources or model == {"kind": "stored"}
+    model = sources.model
+    from_memory = bool(sources.captured_with) or model == {"kind": "stored"}
     return from_memory or "weights" in model or "beside" in model
 
 
@@ -130,7 +131,7 @@ class FromArrays:
         self.lacking_buffers: dict[str, str] = {}  # likewise, but a new run's flaw
         self.ambiguity: str | None = None  # a flaw that doesn't concern the base of an adapter
         self.by_any_holder = False  # see own_places
-        self.lineage: list[Table] = []  # what their source hands on: see models/trained/lineage.py
+        self.lineage: list[Sources] = []  # what their source hands on, as in `trained.lineage`
         self.loaded_config: Table = {}  # that of their published module, before any edit
         self.deviations: dict[str, float] = {}  # of the matrices that `drawn` gave
         self.seed = 0  # of those

@@ -24,7 +24,6 @@ REMEMBERS = (
     "Report what you log with nn.metric, or in a PyTorch module's `metrics`."
 )
 # A run's sources say under this key how its graph's output was chosen. Up to 0.4.0 they didn't.
-OUTPUT = "output"
 MARKED, ONLY, SEVERAL = "marked", "only", "one of several"
 
 

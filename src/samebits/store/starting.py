@@ -17,6 +17,7 @@ from samebits.errors import Damaged
 from samebits.graph.nodes import ParameterInfo
 from samebits.models import Weights
 from samebits.models.arrays import FromArrays, StoredArray, WeightsIndex, kept_in_the_run
+from samebits.sources import Sources
 from samebits.store.backends.files import THREADS, Buffer, Store, as_bytes, in_threads, read_twice
 from samebits.store.once import finish_in_turns
 
@@ -99,7 +100,7 @@ class StoredWeights:
 
 
 def stored_weights(
-    store: Store, fingerprint: str | None, sources: Table | None = None
+    store: Store, fingerprint: str | None, sources: Sources | None = None
 ) -> StoredWeights | None:
     """The run's copy of the starting weights with this fingerprint, if it has one.
 
@@ -107,7 +108,7 @@ def stored_weights(
     """
     if fingerprint is None:
         return None
-    if not kept_in_the_run(sources or {}) and store.size(f"weights/{fingerprint}") is None:
+    if not kept_in_the_run(sources or Sources()) and store.size(f"weights/{fingerprint}") is None:
         return None
     return StoredWeights(store, fingerprint)
 

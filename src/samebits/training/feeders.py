@@ -25,7 +25,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from samebits.arithmetic import machine
-from samebits.config import Table
 from samebits.data import Feed
 from samebits.data.dataset import Batch
 from samebits.data.feed import FeedCalls, FeedInterrupted, Signalled
@@ -33,6 +32,7 @@ from samebits.errors import SamebitsError, Unavailable
 from samebits.job import Job
 from samebits.job.definition import MakeRows
 from samebits.results.scripts import Script
+from samebits.sources import Sources
 from samebits.spec import Spec
 from samebits.system import processes
 from samebits.system.interruption import TICK_SECONDS, call_until
@@ -60,7 +60,7 @@ class _Place(NamedTuple):
 
 class _Greeting(NamedTuple):
     spec: Spec
-    sources: Table
+    sources: Sources
     instruction_set: str
     copies: list[dict[str, _Place]]
 

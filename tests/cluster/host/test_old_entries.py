@@ -7,6 +7,7 @@ import pytest
 from samebits.cluster.host.store_client import StoreClient
 from samebits.cluster.protocol import requests
 from samebits.errors import Unavailable
+from samebits.sources import Sources
 from samebits.store import open_store
 from samebits.store.log.records import entry_name
 from samebits.store.restores.splices import splice_in
@@ -31,7 +32,7 @@ def failing(log, fails):
 
 def reply_to(request, log, fails):
     begun = []
-    client = StoreClient(failing(log, lambda name: begun and fails(name)), b"{}", {})
+    client = StoreClient(failing(log, lambda name: begun and fails(name)), b"{}", Sources())
     begun.append(client.perform(requests.ReadLog()))
     return client.perform(request)
 

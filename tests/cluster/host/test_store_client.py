@@ -14,13 +14,14 @@ from samebits.cluster.protocol.requests import (
     WriteProof,
 )
 from samebits.errors import Unavailable
+from samebits.sources import Sources
 from samebits.store import open_store
 from samebits.store.log.lease import LEASES, Lease
 
 
 @pytest.fixture
 def ask(tmp_path):
-    return lambda request: StoreClient(open_store(tmp_path), b"", {}).perform(request).answer
+    return lambda request: StoreClient(open_store(tmp_path), b"", Sources()).perform(request).answer
 
 
 def test_all_who_race_for_the_lease_learn_of_one_winner(ask):
@@ -70,7 +71,7 @@ def test_a_lease_that_is_listed_but_cant_be_read_is_free(ask, tmp_path):
 
 def test_a_leader_whose_mount_is_away_does_not_say_that_a_proof_is_missing(tmp_path):
     run = tmp_path / "run"
-    client = StoreClient(open_store(run).with_patience(0.1), b"{}", {})
+    client = StoreClient(open_store(run).with_patience(0.1), b"{}", Sources())
     for request in ReadLog(), StartRun(), WriteProof("a"):
         assert not client.perform(request).failure
     run.rename(tmp_path / "away")

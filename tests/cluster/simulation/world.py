@@ -26,6 +26,7 @@ from samebits.cluster.protocol.terms import is_older
 from samebits.config import Checkpoints, Cluster, Settings
 from samebits.errors import Unavailable
 from samebits.fleet.messages import Table
+from samebits.sources import Sources
 from tests.cluster.simulation.disk import Disk, Mount
 from tests.cluster.simulation.promises import Promises, require
 from tests.cluster.simulation.ranks import BLOCKS, Ranks
@@ -157,7 +158,7 @@ class Host:
         self.protocol = setup_fields.get("terms", setup.terms).protocol
         self.agent = Agent(replace(setup, **setup_fields))
         self.store = Mount(world.disk, self._store_fault, world.rng).store
-        self.store_client = StoreClient(self.store, spec, {}, BLOCKS)
+        self.store_client = StoreClient(self.store, spec, Sources(), BLOCKS)
         self.alive, self.told_to_leave = True, False
         self.frozen_until = self.asleep_until = self.called_at = 0.0
         self.ranks = self.result = self.illness = None

@@ -12,6 +12,7 @@ from samebits.cli.export import command
 from tests.interop.export.modules import DATA, IDS, config_of, llama, logits_of, train, transformers
 from tests.interop.pytorch.modules import small, torch
 from tests.interop.pytorch.test_check import job_of
+from tests.jobs import without
 from tests.models.folders import edit_config, saved
 
 STOCK = "transformers.LlamaForCausalLM"
@@ -22,7 +23,7 @@ def run(tmp_path_factory):
     """As release 0.4.0 recorded it, without rows."""
     job = job_of(llama(), DATA)
     job.seal()
-    del job.sources["kept_rows"], job.sources["transformers_models"]
+    job.sources = without(job.sources, "kept_rows", "transformers_models")
     samebits.train_reference(job, folder := tmp_path_factory.mktemp("plain"))
     return folder
 
@@ -105,7 +106,7 @@ def config(tmp_path):
 def test_an_earlier_run_of_a_config_is_compared_on_its_own_files(config, tmp_path):
     job, _ = samebits.job.load(config)
     job.seal()
-    del job.sources["kept_rows"], job.sources["transformers_models"]
+    job.sources = without(job.sources, "kept_rows", "transformers_models")
     samebits.train_reference(job, run := tmp_path / "run")
     notes = samebits.export(run, tmp_path / "out").notes
     assert any("OlmoForCausalLM gives the run's outputs" in note for note in notes)
@@ -119,7 +120,7 @@ def test_a_new_run_needs_no_data(config, tmp_path):
     samebits.train_reference(samebits.job.load(config)[0], tmp_path / "run")
     samebits.export(config, tmp_path / "start")
     (tmp_path / "tokens.bin").unlink()
-    assert "kept_rows" not in gather(tmp_path / "run").sources
+    assert gather(tmp_path / "run").sources.kept_rows is None
     notes = samebits.export(tmp_path / "run", tmp_path / "out").notes
     assert any("OlmoForCausalLM gives the run's outputs" in note for note in notes)
 

@@ -168,7 +168,7 @@ def test_other_processes_make_the_checks_exports(tmp_path, monkeypatch, limit, b
     exported, plain = [], capture.export
     monkeypatch.setattr(capture, "export", lambda *x: exported.append(x[-1]) or plain(*x))
     with nullcontext() if batches else pytest.raises(Refused, match="size of the batch"):
-        assert job_for(open_store(tmp_path), job, Settings(), None).sources["batches"] == batches
+        assert job_for(open_store(tmp_path), job, Settings(), None).sources.batches == batches
     failed = [rows for rows in (64, 1281) if rows > limit]
     assert [rows for rows in exported if rows >= 64] == failed[:1]
 

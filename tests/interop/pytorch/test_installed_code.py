@@ -35,4 +35,4 @@ def test_transformers_may_be_installed_apart_from_pytorch(monkeypatch):
     monkeypatch.setattr(forward, "__code__", forward.__code__.replace(co_filename=f"{apart}/a.py"))
     job = job_of(module, DATA)
     require_as_in_pytorch(job)
-    assert "own_code" not in job.sources
+    assert not job.sources.own_code

@@ -9,12 +9,12 @@ import pytest
 import samebits
 from samebits.errors import Refused
 from samebits.interop.pytorch import splits
-from samebits.interop.pytorch.model import OWN_LINES
 from tests.interop.pytorch.modules import VOCAB, small, torch
 from tests.interop.pytorch.published import WithLoss
 from tests.interop.pytorch.test_check import F, Net, job_of
 from tests.interop.pytorch.test_runs import digests
 from tests.job.test_upgraded_script import as_its_own
+from tests.jobs import without
 
 
 def module(rate=0.1, activation=torch.sin, after=lambda h: h, loss=F.mse_loss):
@@ -217,9 +217,9 @@ def test_an_edit_that_changes_no_number_and_none_of_the_first_rows_is_refused(tm
         return job_of(Net(loss=lambda x, y: F.mse_loss(x, target(y))), data, steps=2)
 
     first = job(lambda y: y * y)
-    first.sources["captured_with"] |= {"torch": "1.0"}
+    first.sources.captured_with["torch"] = "1.0"
     if not recorded:  # as in a run of release 0.3.0
-        del first.sources[OWN_LINES]
+        first.sources = without(first.sources, "own_lines")
     samebits.train_reference(first, tmp_path, until=1)
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job(lambda y: y), tmp_path)

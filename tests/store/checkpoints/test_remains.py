@@ -6,6 +6,7 @@ import pytest
 
 from samebits.cluster.host.store_client import StoreClient
 from samebits.cluster.protocol.requests import ReadLease, WriteLease
+from samebits.sources import Sources
 from samebits.store import open_store
 from samebits.store.checkpoints.scrub import ShardLost
 from samebits.store.log.entries import checkpoint_folder
@@ -66,7 +67,7 @@ def test_a_lease_that_was_cut_off_is_free_to_take(bucket, cut_off):
         assert len(calls) < 100, "It reads the lease for ever"
         return call()
 
-    store_client = StoreClient(spied(bucket, counted), b"", {})
+    store_client = StoreClient(spied(bucket, counted), b"", Sources())
     store_client.perform(WriteLease(Lease(1, "a")))
     cut_off(f"{LEASES}/{2:012d}")
     assert store_client.perform(ReadLease()).answer == Lease(1, "a")

@@ -9,7 +9,6 @@ from samebits.config import Settings
 from samebits.graph import blocks
 from samebits.graph.graph import Graph
 from samebits.job import Job
-from samebits.job.row_samples import ROW_SAMPLES
 from samebits.layout.layout import Layout
 from samebits.zero import buckets, partition
 
@@ -24,13 +23,13 @@ def terms_of(job: Job, settings: Settings, named: Collection[str], inherits: boo
         "samebits release": samebits.__version__,
         "held-out data (fingerprint)": job.held_out_fingerprint,
         **{
-            f"held-out set {name} (fingerprint)": job.sources["held_out_sets"][name]
+            f"held-out set {name} (fingerprint)": job.sources.held_out_sets[name]
             for name in job.held_out_sets
         },
         TIMEOUT: f"{values[TIMEOUT]:g}",
         **_ownership(job.graph),
     }
-    if samples := job.sources.get(ROW_SAMPLES):
+    if samples := job.sources.row_samples:
         facts["rows of the dataset, which may depend on OMP_NUM_THREADS"] = short_hash(samples)
     given = {
         key: value

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import cached_property
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -14,6 +14,7 @@ from samebits.cluster.protocol.messages import Failure
 from samebits.cluster.protocol.requests import Reply, Request
 from samebits.errors import Damaged, Full, SamebitsError, Unavailable
 from samebits.results.times import Times
+from samebits.sources import Sources
 from samebits.spec import Spec
 from samebits.store import Store
 from samebits.store.checkpoints.commit import Incomplete, require_every_sum, write_manifest
@@ -43,7 +44,7 @@ class StoreClient:
         self,
         store: Store,
         spec: bytes,
-        sources: dict[str, Any],
+        sources: Sources,
         blocks: int | None = None,
         held_out: HeldOut | None = None,
     ) -> None:

@@ -12,6 +12,7 @@ from samebits.data.table import tokenizer_of
 from samebits.data.text import built
 from samebits.data.text.tokenizer import BYTES, TokenizerName, find_tokenizer, settings_beside
 from samebits.errors import Refused
+from samebits.sources import Sources
 from samebits.userfiles import opened, read_text
 
 _TEMPLATES = "{} templates"  # the key of their hash, beside that of a tokenizer's path
@@ -32,7 +33,7 @@ class TokenizerChanged(Refused):
     """A tokenizer's files are not those that a run began with."""
 
 
-def tokenizer_hashes(sources: Table) -> dict[str, str]:
+def tokenizer_hashes(sources: Sources) -> dict[str, str]:
     """The hash of the tokenizer on disk that `sources` name, by its path, for a run to record."""
     named = tokenizer_of(sources)
     with suppress(Refused):  # Training on token files doesn't need it.
@@ -44,17 +45,17 @@ def tokenizer_hashes(sources: Table) -> dict[str, str]:
     return {}
 
 
-def own_tokenizer(sources: Table) -> TokenizerName | None:
+def own_tokenizer(sources: Sources) -> TokenizerName | None:
     """The tokenizer of a run with these sources, if they name one."""
     if (named := tokenizer_of(sources)) is None:
         return None
-    model, is_named = sources.get("model", {}), "tokenizer" in sources.get("data", {})
+    model, is_named = sources.model, "tokenizer" in sources.data
     if "vocab" in model and named.source == model.get("pretrained") and not is_named:
         return None  # It may have added tokens, which the published tokenizer lacks.
     return named
 
 
-def lost_tokenizer(sources: Table, surely: bool = False) -> str | None:
+def lost_tokenizer(sources: Sources, surely: bool = False) -> str | None:
     """The path that had a run's tokenizer, if that is gone from it or has changed.
 
     A model's folder may never have had one. With `surely`, it counts only if the run saw one there.
@@ -62,7 +63,7 @@ def lost_tokenizer(sources: Table, surely: bool = False) -> str | None:
     if (named := tokenizer_of(sources)) is None or not os.path.isabs(named.source):
         return None
     place = os.fspath(named.source)
-    was_there = place in sources.get("tokenizer_hashes", {}) or named.kept
+    was_there = place in sources.tokenizer_hashes or named.kept
     if not os.path.exists(place):
         return place if was_there or not surely else None
     try:
@@ -72,14 +73,14 @@ def lost_tokenizer(sources: Table, surely: bool = False) -> str | None:
     return place if was_there and not find_tokenizer(place).exists() else None
 
 
-def unchanged_tokenizer(sources: Table) -> TokenizerName | None:
+def unchanged_tokenizer(sources: Sources) -> TokenizerName | None:
     """`own_tokenizer`, which is refused if its files have changed since the run began."""
     if (named := own_tokenizer(sources)) is None:
         return None
-    recorded = {sources.get("tokenizer_hashes", {}).get(named.source)}
+    recorded = {sources.tokenizer_hashes.get(str(named.source))}
     if named.kept:
         recorded.add(msgspec.json.decode(named.kept, type=built.Built).files)
-    templates = sources.get("tokenizer_hashes", {}).get(_TEMPLATES.format(named.source))
+    templates = sources.tokenizer_hashes.get(_TEMPLATES.format(named.source))
     found = _hashes(named) if any(recorded) else None
     other_templates = found and templates and templates != _templates_hash(named)
     if found and (recorded.isdisjoint(found) or other_templates):

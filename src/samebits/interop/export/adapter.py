@@ -136,7 +136,7 @@ def require_called(trained: Trained, places: dict[str, SourceRows]) -> None:
                 f"{node.layer or 'the model itself'}, where PEFT would ignore that. Export the "
                 "merged model, or train with other lora.layers."
             )
-        if weight in adapted and node.layer in trained.sources.get("not_only_linear", ()):
+        if weight in adapted and node.layer in trained.sources.not_only_linear:
             raise Refused(
                 f"{node.layer} does more than multiply by its weight, and PEFT would add its "
                 "adapter outside all of that. Export the merged model."

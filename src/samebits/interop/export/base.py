@@ -16,7 +16,6 @@ from samebits.interop.hf.common import SPECIAL_TOKENS
 from samebits.interop.hf.folder import CONFIG
 from samebits.interop.hf.load import Folder
 from samebits.interop.hf.settings import earlier_rope_keys
-from samebits.interop.pytorch.transformers_models import DRAWN_WITH, EDITED
 from samebits.models.architecture import table_of
 from samebits.models.arrays import drawn
 from samebits.models.files import from_files
@@ -67,9 +66,9 @@ def lacking(trained: Trained, places: Mapping[str, SourceRows]) -> set[str]:
     """The tensors that the base hasn't, such as a new head's. They may be frozen all the same."""
     origin = _origin(trained)
     found = {places[name].tensor for name in origin.get("fresh", ()) if name in places}
-    found.update(trained.sources.get("adapter_held", ()))
-    seeds = {0, trained.sources.get(DRAWN_WITH, 0)}
-    deviation = trained.sources.get("transformers", {}).get("initializer_range", 0.02)
+    found.update(trained.sources.adapter_held)
+    seeds = {0, trained.sources.drawn_with}
+    deviation = trained.sources.transformers.get("initializer_range", 0.02)
     for info in trained.graph.parameters:
         if info.name not in places or len(info.shape) != 2:
             continue
@@ -84,13 +83,13 @@ def lacking(trained: Trained, places: Mapping[str, SourceRows]) -> set[str]:
 
 
 def _origin(trained: Trained) -> Table:
-    return dict(trained.sources.get("adapter_base") or trained.sources.get("model", {}))
+    return dict(trained.sources.adapter_base or trained.sources.model)
 
 
 def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Table:
     """The run's settings that differ from its base model's, or all if the base is gone."""
     ours, theirs = origin, {}
-    config = trained.sources.get("transformers", {})
+    config = trained.sources.transformers
     # A decoder that classifies finds each row's last token by the padding.
     pools = "".join(config.get("architectures", ())).endswith("ForSequenceClassification")
 
@@ -102,9 +101,9 @@ def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Ta
             folder = Folder(origin["pretrained"], commit)
             theirs = table_of(build(folder.table(origin.get("ignore", ()))))
             ours = table_of(found.model)
-        elif "adapter_base" in trained.sources or not all(map(is_inert, origin)):
+        elif trained.sources.adapter_base or not all(map(is_inert, origin)):
             theirs = hub.read_json(hub.fetch(origin["pretrained"], [CONFIG], commit) / CONFIG)
-            if "adapter_base" in trained.sources:  # Its model came from elsewhere.
+            if trained.sources.adapter_base:  # Its model came from elsewhere.
                 theirs |= _rope_keys(theirs)
                 ours = _plain_settings(config | _rope_keys(config), theirs) | origin
     except Refused:
@@ -112,7 +111,7 @@ def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Ta
     if theirs.get(_PADDING) is None:  # Such a base asks for one when it gets several rows.
         ours = {key: value for key, value in ours.items() if key != _PADDING}
     changed = {key: x for key, x in ours.items() if not is_inert(key) and x != theirs.get(key)}
-    edited = {k: x for k, x in trained.sources.get(EDITED, {}).items() if x != theirs.get(k, ...)}
+    edited = {k: x for k, x in trained.sources.edited_settings.items() if x != theirs.get(k, ...)}
     changed |= {key: x for key, x in edited.items() if not (is_inert(key) or key in _NOT_COMPUTED)}
     if HEAD in origin.get("ignore", ()):  # transformers would load that from the base.
         changed["ignore"] = [HEAD]
@@ -142,7 +141,7 @@ def _replaced(trained: Trained, origin: Table) -> str | None:
     with suppress(Refused):
         if not trained.starting:
             return _other_parameter(trained, models.from_table(origin, Path())[1])
-        places, held = source_places(trained), trained.sources.get("adapter_held", ())
+        places, held = source_places(trained), trained.sources.adapter_held
         changed = {places[name].tensor for name in trainable & places.keys()}.union(held)
         theirs = from_files(Path(origin["pretrained"])).arrays()
         for name, ours in tensors_at(trained, places).items():

@@ -22,7 +22,7 @@ from samebits.models.places import SourceRows, published_places
 from samebits.models.published_parts import changing_weights
 from samebits.models.table import build
 from samebits.models.trained.model import Trained, adapted_like
-from samebits.nn.tape import MARKED, OUTPUT
+from samebits.nn.tape import MARKED
 
 
 class BuiltIn(NamedTuple):
@@ -39,7 +39,7 @@ class BuiltIn(NamedTuple):
 def trained_parts(trained: Trained) -> list[BuiltIn]:
     """The Llamas and GPT-2s in a run's model that train, and still have all their parameters."""
     sources, changing = trained.sources, changing_weights(trained.graph)
-    tables = filter(None, [sources.get("architecture"), *sources.get("other_architectures", ())])
+    tables = filter(None, [sources.architecture, *sources.other_architectures])
     parts = [BuiltIn(table["prefix"], build(table["model"])) for table in tables]
     shapes = {info.name: info.real_shape for info in trained.graph.parameters}
 
@@ -57,7 +57,7 @@ def built_in_model(trained: Trained) -> BuiltIn | None:
     """
     if exact := trained.model():
         return BuiltIn("", exact)
-    graph, is_marked = trained.graph, trained.sources.get(OUTPUT) == MARKED
+    graph, is_marked = trained.graph, trained.sources.output == MARKED
     results: list[int | None] = [*predictions(graph)]
     if is_marked and graph.output is not None:
         results = [graph.output]

@@ -27,8 +27,6 @@ from samebits.interop.export.loss_terms import why_unclear
 from samebits.interop.export.predictions import predictions
 from samebits.interop.hf import tensors
 from samebits.interop.hf.llama import saved_names, sparse_family
-from samebits.interop.pytorch.saved_experts import SAVED_AS
-from samebits.interop.pytorch.transformers_models import MODELS, RESIZED
 from samebits.models import LanguageModel
 from samebits.models.llama import Llama
 from samebits.models.lora import layer_of
@@ -107,7 +105,7 @@ def contents_of(
     contents = dataclasses.replace(
         contents, unrounded=frozenset(start + uncompiled(x) for x in own)
     )
-    saved_as = checkpoints[-1].sources.get(SAVED_AS, {}).get(contents.prefix)
+    saved_as = checkpoints[-1].sources.saved_as.get(contents.prefix)
     if isinstance(model := contents.model, Llama) and (family := sparse_family(model.config)):
         saved_as = saved_names(model.config.layers, family)
     return (
@@ -182,8 +180,9 @@ def _adapter_contents(
     whole = naming.source_tensors(trained) if edition > 1 and trained.imported else {}
     rest = trained.starting.index.rest if trained.starting else {}
     buffers = {name: x for name, x in whole.items() if name in rest}
-    resized = set(trained.sources.get(RESIZED, ()))
-    if edition > 2 and trained.imported and trained.sources.keys() & {"transformers", MODELS}:
+    resized = set(trained.sources.resized_tensors)
+    has_configs = trained.sources.transformers or trained.sources.transformers_models
+    if edition > 2 and trained.imported and has_configs:
         merged = contents_of([trained], False, chosen, [], edition)
     if edition > 3 and merged and merged.config:  # PEFT gets the model without its wrappers.
         prefix = merged.prefix

@@ -7,6 +7,8 @@ from functools import partial
 from itertools import product
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from samebits import models
 from samebits.config import Table
 from samebits.data import tokenizer_of
@@ -19,6 +21,7 @@ from samebits.interop.export.provenance import read_provenance
 from samebits.interop.hf import folder
 from samebits.models.trained.lineage import published_folder
 from samebits.models.trained.model import Trained
+from samebits.sources import Sources
 from samebits.userfiles import expanded
 
 
@@ -50,7 +53,7 @@ def _require_free_in_a_bucket(out: Remote, trained: Trained, overwrite: bool) ->
         return
     if not overwrite:
         raise Refused(f"{out} is not empty. Choose another folder, or pass --overwrite.")
-    tables = *_model_tables(trained.sources), trained.sources.get("data", {})
+    tables = *_model_tables(trained.sources), trained.sources.data
     named = (
         table.get(key, "") for table in tables for key in ("pretrained", "weights", "tokenizer")
     )
@@ -123,12 +126,12 @@ def require_no_last_tokenizer(out: File, trained: Trained) -> None:
         )
 
 
-def _model_tables(sources: Table) -> list[Table]:
-    first = sources.get("model", {})
-    return [first, *first.get("beside", ()), sources.get("adapter_base") or {}]
+def _model_tables(sources: Sources) -> list[Table]:
+    first = sources.model
+    return [first, *first.get("beside", ()), sources.adapter_base]
 
 
-def _inputs(sources: Table) -> Iterator[tuple[str, Path]]:
+def _inputs(sources: Sources) -> Iterator[tuple[str, Path]]:
     """The folders that a run reads from. What the hub's cache lacks is in none of them."""
     for model in _model_tables(sources):
         if "weights" in model:
@@ -136,8 +139,8 @@ def _inputs(sources: Table) -> Iterator[tuple[str, Path]]:
         with suppress(SamebitsError):
             if published := published_folder(model):
                 yield from (("starting weights", each) for each in _folders(published))
-    for table in (sources.get("data", {}), *sources.get("held_out_tables", {}).values()):
-        named = tokenizer_of(sources | {"data": table})
+    for table in (sources.data, *sources.held_out_tables.values()):
+        named = tokenizer_of(replace(sources, data=table))
         with suppress(SamebitsError):
             if named and named.source != BYTES:
                 found = find_tokenizer(named.source, named.revision)

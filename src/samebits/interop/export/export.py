@@ -34,7 +34,6 @@ from samebits.models import LanguageModel
 from samebits.models.gpt2 import GPT2
 from samebits.models.trained.combining import combined, frozen_part
 from samebits.models.trained.lineage import (
-    CONTEXT,
     inherited_length,
     lacking_generation,
     longest_row,
@@ -130,7 +129,9 @@ def export(
             by_inputs=contents.by_inputs,
             edition=EDITION,
             as_class=as_class,
-            context_length=of_run(trained.sources, trained.graph)[CONTEXT] if adapter else None,
+            context_length=(
+                of_run(trained.sources, trained.graph).context_length if adapter else None
+            ),
         )
         extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(provenance))} | extras
         for name, content in extras.items():
@@ -266,7 +267,7 @@ def _processor_files(trained: Trained, config: Table, notes: list[str]) -> dict[
     is_read = trained.imported and not _OF_PROCESSORS.isdisjoint(trained.graph.fields)
     if not (is_read or config.keys() & {"vision_config", "audio_config", "image_size"}):
         return {}
-    origin = trained.sources.get("adapter_base") or trained.sources.get("model", {})
+    origin = trained.sources.adapter_base or trained.sources.model
     with suppress(Refused):
         if source := published_folder(origin, folder.PROCESSOR_FILES):
             return folder.processor_files(source)
@@ -282,10 +283,10 @@ def _describe(
     positions = 0
     try:
         positions = inherited_length(trained.sources)
-        if source := published_folder(trained.sources.get("model", {})):
+        if source := published_folder(trained.sources.model):
             original = hub.read_json(source / folder.CONFIG)
     except Refused as error:
-        if CONTEXT not in trained.sources:
+        if not trained.sources.context_length:
             notes.append(f"The published model's context length is left out. {error}")
     published = original.get("model_type")
     kind = "gpt2" if isinstance(model, GPT2) else llama.family_of(model.config, published)

@@ -17,11 +17,11 @@ from samebits.interop.hf.settings import (
     with_positions,
     without_lost_layers,
 )
-from samebits.interop.pytorch.transformers_models import MODELS, UNROUNDED, TransformersModel
+from samebits.interop.pytorch.transformers_models import TransformersModel
 from samebits.models.places import HEAD
 from samebits.models.published_parts import changing_weights
 from samebits.models.trained import naming
-from samebits.models.trained.lineage import CONTEXT, longest_row
+from samebits.models.trained.lineage import longest_row
 from samebits.models.trained.model import Trained
 
 Tensors = dict[str, naming.LazyTensor]
@@ -58,12 +58,12 @@ def unrounded_tensors(trained: Trained) -> set[str]:
     names = trained.starting.index.shapes if trained.starting else ()
     # A run from before 0.6.0 has no record of them, so its routers' biases go by their names.
     by_name = (name for name in names if name.endswith(("correction_bias", "expert_bias")))
-    return {*trained.sources.get(UNROUNDED, ()), *by_name, *trained.graph.router_biases}
+    return {*trained.sources.float32_tensors, *by_name, *trained.graph.router_biases}
 
 
 def _for_readers(config: Table, trained: Trained, prefix: str) -> Table:
     """A module's config, so that every reader of the folder finds the trained model in it."""
-    length = max(longest_row(trained.graph), trained.sources.get(CONTEXT, 0))
+    length = max(longest_row(trained.graph), trained.sources.context_length)
     text = with_positions(without_lost_layers(text_settings(config)), length)
     text |= earlier_keys(text)
     is_nested = text_settings(config) is not config
@@ -100,7 +100,7 @@ def _chosen_contents(
     changed = _changed_in(trained, "")
     found = [x for x in models if x.has_stock_type and _changed_in(trained, x.prefix) == changed]
     if len(found) != 1:
-        if models or "transformers" in trained.sources:
+        if models or trained.sources.transformers:
             notes.append(
                 "There is no config.json, since no one model of transformers has all that trained. "
                 "Load the tensors into your module. To export only the transformers model in it, "
@@ -115,16 +115,16 @@ def _chosen_contents(
 
 def earlier_tensors(trained: Trained) -> Tensors:
     """What release 0.4.0 exported, by which its exports are verified."""
-    named, config = naming.source_tensors(trained), trained.sources.get("transformers")
-    if not config or trained.sources.get("unlike_config") or any(map(_WRAPPED.search, named)):
+    named, config = naming.source_tensors(trained), trained.sources.transformers
+    if not config or trained.sources.unlike_config or any(map(_WRAPPED.search, named)):
         return named
     return _tensors_of(trained, "", config)
 
 
 def _recorded_models(trained: Trained) -> list[TransformersModel]:
-    if MODELS in trained.sources:
-        return msgspec.convert(trained.sources[MODELS], list[TransformersModel])
-    if config := trained.sources.get("transformers"):  # Before 0.5.0, only the module's own.
+    if trained.sources.transformers_models is not None:
+        return msgspec.convert(trained.sources.transformers_models, list[TransformersModel])
+    if config := trained.sources.transformers:  # Before 0.5.0, only the module's own.
         return [TransformersModel("", config, config["architectures"][0], has_stock_type=True)]
     return []
 

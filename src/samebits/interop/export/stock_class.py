@@ -115,7 +115,7 @@ def _fed_rows(trained: Trained) -> Dataset | None:
 def _own_data(trained: Trained) -> Dataset:
     """The training data of a run that keeps no rows, from the files that its config named."""
     problem = "The run keeps no rows of its data, since they are large, or it began before 0.5.0."
-    if "data" in trained.sources:
+    if trained.sources.data:
         finder = DataFinder(None, {}, trained.memo)
         for era in eras_of(RunLog.open(trained.name)):
             with suppress(Refused):

@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING, Any
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from samebits import nn
 from samebits.arithmetic.floats import Array
@@ -36,16 +37,15 @@ from samebits.interop.pytorch.transformers_models import (
     recorded_tensors,
 )
 from samebits.interop.pytorch.translation import Translation
-from samebits.interop.pytorch.unfed_arguments import OF_TOKENIZERS, UNFED, unfed_arguments
+from samebits.interop.pytorch.unfed_arguments import OF_TOKENIZERS, unfed_arguments
 from samebits.models.arrays import FromArrays
 from samebits.models.lazy_arrays import LazyArray
 from samebits.models.places import Placed
+from samebits.sources import Sources
 
 if TYPE_CHECKING:
     from samebits.interop.pytorch.capture import Capture
 
-OWN_LINES = "own_lines"  # in the sources: a hash of the user's lines that call PyTorch
-MOVED_LAYERS = "moved_layers"  # in the sources, if the windows of longer rows are not known
 NEW_RUN_FLAW = "_samebits_flaw"  # on a published module, so that it stays in wrappers and copies
 _NO_CACHE = (
     "It works without transformers' cache, which needs the layers numbered in their order. Set "
@@ -215,13 +215,12 @@ class Imported(Placed):
             self.read(train.batch)
         with self.eager.as_captured():
             self.sources = self._recorded() | recorded_tensors(self._module, adapted)
-        self.sources[UNFED] = self._unfed(fields, adapted)
-        if adapted and (layers := layers_that_do_more(self._calls)):
-            self.sources["not_only_linear"] = layers
-        if wrapped.own_lines:
-            self.sources[OWN_LINES] = blake3(
-                "\n".join(sorted(wrapped.own_lines)).encode()
-            ).hexdigest()
+        lines = "\n".join(sorted(wrapped.own_lines))
+        self.sources |= Sources(
+            unfed_arguments=self._unfed(fields, adapted),
+            not_only_linear=layers_that_do_more(self._calls) if adapted else [],
+            own_lines=blake3(lines.encode()).hexdigest() if wrapped.own_lines else None,
+        )
 
     def _exported(self, wrapped: Any, fields: Mapping[str, Field]) -> "Capture":
         from samebits.interop.pytorch.capture import Capture
@@ -255,14 +254,17 @@ class Imported(Placed):
     def has_own_code(self) -> bool:
         return runs_users_code(self._module)
 
-    def _recorded(self) -> Table:
+    def _recorded(self) -> Sources:
         libraries = [name for name in ("samebits", "torch", "transformers") if name in sys.modules]
         versions = {name: str(sys.modules[name].__version__) for name in libraries}
         configs = recorded_configs(self._module)
-        own: Table = {"own_code": True} if "transformers" in configs and self.has_own_code() else {}
-        if has_unclear_windows(self._module, self._calls):
-            own[MOVED_LAYERS] = True
-        return {"captured_with": versions} | configs | own | recorded_names(self._module)
+        return replace(
+            configs,
+            captured_with=versions,
+            own_code=bool(configs.transformers) and self.has_own_code(),
+            moved_layers=has_unclear_windows(self._module, self._calls),
+            saved_as=recorded_names(self._module),
+        )
 
     def read(self, batch: int) -> None:
         """Takes the captured calls, for a batch of this size."""

@@ -8,14 +8,12 @@ from samebits.interop.pytorch.transformers_models import models_in, names_by_sav
 
 # In the sources: for each model's prefix, the saved names of its tensors. A name with "{}" stands
 # for one tensor of each expert. Several such names take equal parts of an expert's rows.
-SAVED_AS = "saved_as"
 _ROWS, _COLUMNS = 12, 2  # of the stand-in for an expert's matrix
 
 
 def recorded_names(module: Any) -> Table:
-    """The key for a run's sources, if a model in `module` is published with other tensors."""
-    found = {prefix: names for prefix, model in models_in(module) if (names := _saved_names(model))}
-    return {SAVED_AS: found} if found else {}
+    """The names of each model in `module` that is published with other tensors, by its prefix."""
+    return {prefix: names for prefix, model in models_in(module) if (names := _saved_names(model))}
 
 
 def _saved_names(model: Any) -> dict[str, list[str]]:

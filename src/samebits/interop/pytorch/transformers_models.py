@@ -13,12 +13,8 @@ from samebits.interop.hf.common import SPECIAL_TOKENS
 from samebits.interop.hf.settings import POSITIONS, positions_in, text_settings
 from samebits.interop.pytorch.calls import Call
 from samebits.models.lazy_arrays import unread_state
+from samebits.sources import Sources
 
-MODELS = "transformers_models"  # in the sources: a list of `TransformersModel`
-UNROUNDED = "float32_tensors"  # in the sources: those that transformers never keeps in 16 bits
-RESIZED = "resized_tensors"  # in the sources: embeddings with other rows than the base model's
-EDITED = "edited_settings"  # in the sources: the config's keys that a script set after loading
-DRAWN_WITH = "drawn_with"  # in the sources: the seed of the matrices that the base model lacks
 _LINEAR = ("dense", "parameter", "constant", "reshape", "permute", "cast", "detach")
 _LOADED = "_is_hf_initialized"  # on each parameter that transformers has read from a file
 _TASKS = ("Classification", "QuestionAnswering", "MultipleChoice")
@@ -37,16 +33,16 @@ class TransformersModel(msgspec.Struct, frozen=True):
     has_stock_type: bool  # whether `AutoModel` knows its `model_type` without the user's code
 
 
-def recorded_configs(module: Any) -> Table:
-    """The keys of a run's sources that have a module's config, and those of the models in it."""
-    models = [_described(*each) for each in models_in(module)]
+def recorded_configs(module: Any) -> Sources:
+    """The part of a run's sources that has a module's config, and those of the models in it."""
+    models = msgspec.to_builtins([_described(*each) for each in models_in(module)])
     if hasattr(getattr(module, "config", None), "to_json_string"):
-        return {"transformers": config_of(module), MODELS: msgspec.to_builtins(models)}
-    return {MODELS: msgspec.to_builtins(models)} if models else {}
+        return Sources(transformers=config_of(module), transformers_models=models)
+    return Sources(transformers_models=models or None)
 
 
-def recorded_tensors(module: Any, adapted: bool) -> Table:
-    """The keys of a run's sources that name the tensors which an export treats specially."""
+def recorded_tensors(module: Any, adapted: bool) -> Sources:
+    """The part of a run's sources that names the tensors which an export treats specially."""
     unrounded, resized = [], []
     for prefix, model in models_in(module):
         kept = getattr(model, "_keep_in_fp32_modules_strict", None) or ()
@@ -56,7 +52,7 @@ def recorded_tensors(module: Any, adapted: bool) -> Table:
             layers = filter(None, (model.get_input_embeddings(), model.get_output_embeddings()))
             own = {id(parameter) for layer in layers for parameter in layer.parameters()}
             resized += [prefix + name for name, x in model.named_parameters() if id(x) in own]
-    return {key: names for key, names in ((UNROUNDED, unrounded), (RESIZED, resized)) if names}
+    return Sources(float32_tensors=unrounded, resized_tensors=resized)
 
 
 def _was_resized(model: Any) -> bool:

@@ -5,7 +5,6 @@ from typing import Any
 
 from samebits.interop.pytorch.arguments import accepted_arguments
 
-UNFED = "unfed_arguments"  # in the sources
 # What tokenizers make, which a forward with **kwargs may pass on.
 OF_TOKENIZERS = frozenset({"attention_mask", "position_ids", "token_type_ids"})
 

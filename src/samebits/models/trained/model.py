@@ -21,7 +21,6 @@ from samebits.errors import Damaged, Refused
 from samebits.graph.graph import LINEAR, Graph
 from samebits.graph.nodes import Field, ParameterInfo
 from samebits.interop.hf.common import SPECIAL_TOKENS
-from samebits.interop.pytorch.transformers_models import EDITED
 from samebits.models.architecture import has_logits_of
 from samebits.models.arrays import FromArrays
 from samebits.models.lora import adapted, factors, with_adapters
@@ -29,6 +28,7 @@ from samebits.models.places import published_places
 from samebits.models.published_parts import changing_weights
 from samebits.models.table import build
 from samebits.optim.optimizer import Floats
+from samebits.sources import Sources
 from samebits.spec import Spec
 from samebits.store.checkpoints.masters import open_masters
 from samebits.store.checkpoints.reading import (
@@ -58,7 +58,7 @@ class Trained:
     train: Train
     graph: Graph
     table: Table | None
-    sources: Table
+    sources: Sources
     weights: WeightReader
     data: str = ""  # the fingerprint of a run's training data
     memo: Memo | None = None
@@ -122,11 +122,11 @@ class Trained:
 
     @staticmethod
     def at_start(
-        name: str | os.PathLike[str], spec: Spec, sources: Table, weights: models.Weights | None
+        name: str | os.PathLike[str], spec: Spec, sources: Sources, weights: models.Weights | None
     ) -> "Trained":
         """The model before step 1."""
         parameters = {info.name: info for info in spec.graph.parameters}
-        begun_as = {"architecture": {"prefix": "", "model": spec.model}} if spec.model else {}
+        begun_as = Sources(architecture={"prefix": "", "model": spec.model} if spec.model else {})
         return Trained(
             name=os.fspath(name),
             step=0,
@@ -149,7 +149,7 @@ class Trained:
     @property
     def imported(self) -> bool:
         """Whether it is a PyTorch module."""
-        return "captured_with" in self.sources
+        return bool(self.sources.captured_with)
 
     def model(self) -> models.LanguageModel | None:
         return None if self.table is None else build(self.table)
@@ -189,13 +189,13 @@ class Trained:
         """The Llama or GPT-2 whose logits it computes, and the prefix of that one's parameters."""
         if exact := self.model():
             return "", exact
-        return self._computed(found) if (found := self.sources.get("architecture")) else None
+        return self._computed(found) if (found := self.sources.architecture) else None
 
     def trained_architecture(self) -> tuple[str, models.LanguageModel] | None:
         """The one such model that trains, unlike a teacher or a reference model beside it."""
         if self.table:
             return self.architecture()
-        others = map(self._computed, self.sources.get("other_architectures", ()))
+        others = map(self._computed, self.sources.other_architectures)
         changing = changing_weights(self.graph)
         found = [
             part
@@ -276,7 +276,7 @@ class Trained:
     @property
     def given_tokens(self) -> Table:
         """The special tokens that the user set in an import's config, such as `eos_token_id`."""
-        given = self.sources.get("model", {}) | self.sources.get(EDITED, {})
+        given = self.sources.model | self.sources.edited_settings
         return {key: given[key] for key in SPECIAL_TOKENS if given.get(key) is not None}
 
     def load_tokenizer(self, chosen: str | os.PathLike[str] | None = None) -> Tokenizer:
@@ -304,12 +304,12 @@ class _Initial:
         return nn.initial_rows(self.parameters[name], self.train.seed, start, stop)
 
 
-def _published(spec: Spec, sources: Table) -> models.Weights | None:
+def _published(spec: Spec, sources: Sources) -> models.Weights | None:
     if spec.weights is None:
         return None
-    weights = models.from_table(sources["model"], Path())[1] if "model" in sources else None
+    weights = models.from_table(sources.model, Path())[1] if sources.model else None
     if weights is None or weights.seal() != spec.weights:
-        source = sources.get("model", {}).get("pretrained", "the place that it recorded")
+        source = sources.model.get("pretrained", "the place that it recorded")
         raise Refused(f"The run's starting weights are no longer in {source}. Restore them.")
     return weights.fitted(spec.graph.parameters)
 

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from samebits.config import Table
@@ -25,10 +26,8 @@ from samebits.models.trained import lineage
 from samebits.models.trained.addresses import holds_weights
 from samebits.models.trained.combining import combined
 from samebits.models.trained.model import Trained
-from samebits.store.evidence.ancestors import WEIGHTS_DIGEST
+from samebits.sources import Sources
 from samebits.store.log.records import has_log
-
-FOREIGN = "foreign_tensors"  # in the sources: the starting tensors that an import's module hasn't
 
 
 class LazyTensor(NamedTuple):
@@ -68,7 +67,7 @@ def source_places(trained: Trained) -> dict[str, SourceRows]:
         found = trained.trained_architecture()
         return own | published_places(*found) if found else own
     if not trained.starting:
-        published = "pretrained" in trained.sources.get("model", {})
+        published = "pretrained" in trained.sources.model
         found = trained.architecture() if published else None
         return own | published_places(*found) if found else own
     given = {name: place for name, place in trained.starting.index.places.items() if name in own}
@@ -91,11 +90,11 @@ def _holds_several(trained: Trained) -> bool:
     The one that trains then gets those, so that a next stage takes no teacher for it.
     """
     parts = _embeddings(trained)
-    if trained.imported or len(parts) < 2 or "architecture" not in trained.sources:
+    if trained.imported or len(parts) < 2 or not trained.sources.architecture:
         return False
     given = trained.starting.index.places if trained.starting else {}
     renamed = any(place.tensor != name for name, place in given.items() if name in parts)
-    origin = trained.sources.get("model", {})
+    origin = trained.sources.model
     return renamed or ("pretrained" in origin and "weights" not in origin)
 
 
@@ -104,7 +103,7 @@ def source_tensors(trained: Trained) -> dict[str, LazyTensor]:
     places, starting = source_places(trained), trained.starting
     if starting is None:
         return tensors_at(trained, places)
-    index, foreign = starting.index, set(trained.sources.get(FOREIGN, ()))
+    index, foreign = starting.index, set(trained.sources.foreign_tensors)
     found = {
         name: LazyTensor(e.shape, partial(starting.rest, name), np.dtype(e.dtype))
         for name, e in index.rest.items()
@@ -133,13 +132,13 @@ def first_edition_tensors(trained: Trained) -> dict[str, LazyTensor]:
 
 def _tied(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, dict[str, SourceRows]]:
     """For each tensor that repeats parameters under another name, where it has them."""
-    recorded = msgspec.convert(trained.sources.get("tied", {}), dict[str, list[SourceRows]])
-    part = trained.sources.get("architecture", {})
+    recorded = msgspec.convert(trained.sources.tied, dict[str, list[SourceRows]])
+    part = trained.sources.architecture
     if part and part["model"].get("tied") and f"{part['prefix']}head.weight" not in places:
         for head in (HEAD, f"{part['prefix']}head.weight"):
             recorded.setdefault(f"{part['prefix']}embed.weight", []).append(SourceRows(head))
     # Earlier releases recorded no ties. They show as an unused copy of one parameter's matrix.
-    if trained.starting and not trained.imported and "mended" not in trained.sources:
+    if trained.starting and not trained.imported and not trained.sources.mended:
         index = trained.starting.index
         for tensor, entry in index.rest.items():
             same = [name for name, each in index.parameters.items() if each == entry]
@@ -184,15 +183,15 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
                 "samebits.state_dict(run, 0)."
             )
         arrays = FromArrays(_arrays(trained))
-        arrays.lineage = [lineage.of_run(trained.sources, trained.graph)]
-        arrays.lineage[0][WEIGHTS_DIGEST] = trained.digest
+        handed_on = lineage.of_run(trained.sources, trained.graph)
+        arrays.lineage = [replace(handed_on, weights_digest=trained.digest)]
         return arrays, table | {"weights_step": trained.step}
     if step is not None:
         raise Refused(f"{source} is not a run, so it has no step {step}.")
     path = _on_disk(file_at(source))
     if (path / ADAPTER_CONFIG).exists():
         arrays = FromAdapter(path, table)
-        arrays.lineage = [lineage.of_sources({"model": arrays.base})]
+        arrays.lineage = [lineage.of_sources(Sources(model=arrays.base))]
     else:
         arrays = from_files(path)
     arrays.lineage.insert(0, lineage.of_folder(path, source))
@@ -208,7 +207,7 @@ def _on_disk(weights: File) -> Path:
 class StateDict(dict[str, NDArray[Any]]):
     """A run's arrays by name, with what they hand on to a job that starts from them."""
 
-    lineage: Callable[[], Table] = dict  # It may ask the hub.
+    lineage: Callable[[], Sources] = Sources  # It may ask the hub.
 
     def __reduce__(self) -> tuple[Any, ...]:
         return dict, (dict(self),)  # A file of them loads without samebits.

@@ -49,7 +49,6 @@ from samebits.trust.rechecks import ANY_MACHINE, Rechecks
 from samebits.trust.suspicions import not_rechecked, suspicion_of
 from samebits.trust.unproven import why_unproven
 
-WEIGHTS_DIGEST = "weights_digest"  # in the sources: of the checkpoint that `weights=RUN` read
 OBJECTIONS = "sources/notes/objections.json"
 Histories = dict[str, list[Record]]  # of runs, by their places
 _NOTES_PATIENCE = 1.0
@@ -208,10 +207,10 @@ def origin_of(store: Store, state: RunState) -> Origin | None:
         digest = start.origin.digest
         return Origin(parent.url, parent.step, digest, parent.spec, start.descent, parent.by_folder)
     sources = read_sources(store, start)
-    model = sources.get("model", {})
+    model = sources.model
     if not model.get("weights_step"):
         return None
-    return Origin(model["weights"], model["weights_step"], sources.get(WEIGHTS_DIGEST))
+    return Origin(model["weights"], model["weights_step"], sources.weights_digest)
 
 
 def doubt_about_rewound(log: RunLog, checkpoint: Checkpoint) -> str | None:

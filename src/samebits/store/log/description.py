@@ -2,16 +2,14 @@
 
 import shlex
 from collections.abc import Sequence
-from typing import Any
 
 import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from samebits.config import Table, dotted, override
-from samebits.data.text.tokenizer import BYTES
+from samebits.compat.old_sources import bring_up_to_date
 from samebits.errors import Damaged, Refused
-from samebits.models.arrays import kept_in_the_run
+from samebits.sources import Sources
 from samebits.spec import Place, Spec
 from samebits.store.backends.files import MAX_DOCUMENT_BYTES, Store, read_twice
 from samebits.store.log.enclosures import enclosed
@@ -26,7 +24,7 @@ def write_by_hash(store: Store, folder: str, data: bytes) -> str:
     return hash
 
 
-def describe(store: Store, spec: Spec, sources: dict[str, Any]) -> tuple[str, str]:
+def describe(store: Store, spec: Spec, sources: Sources) -> tuple[str, str]:
     """Stores the files that an amendment names, and returns their hashes.
 
     The spec has no place in the data, since an earlier amendment's step may still be open. Release
@@ -62,40 +60,16 @@ def spec_after(store: Store, start: Start, amendments: Sequence[Amended]) -> Spe
     return specs_of(store, start, amendments)[-1]
 
 
-def read_sources(store: Store, start: Start | Amended) -> dict[str, Any]:
+def read_sources(store: Store, start: Start | Amended) -> Sources:
     if start.sources is None:
-        return {}
+        return Sources()
     encoded = read_by_hash(store, "sources", start.sources, later=isinstance(start, Amended))
     try:
-        sources = msgspec.json.decode(encoded, type=dict)
+        sources = msgspec.json.decode(encoded, type=Sources)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise Damaged(f"The file in {store.path('sources')} is malformed: {error}.") from None
-    data = sources.get("data")
-    if isinstance(data, dict) and data.get("tokenizer", BYTES) != BYTES:
-        data.setdefault("tokenizer_rules", 1)  # They were first recorded when there were two.
-    if isinstance(data, dict) and isinstance(data.get("sources"), dict):
-        _mend_dotted_names(data["sources"])
-    model = sources.get("model")
-    if not isinstance(model, dict) or "pretrained" not in model or kept_in_the_run(sources):
-        return sources
-    if "edition" not in sources or (isinstance(start, Start) and start.parent):
-        # In release 0.1.0 a replaced layer took the published values, and a fork inherits them.
-        model.setdefault("fresh", [])
-    if "edition" not in sources:
-        # Such a run compared only the start of a tied output layer, and began without the rest.
-        model["ignore"] = [*model.get("ignore", ()), "lm_head.weight"]
+    bring_up_to_date(sources, of_a_fork=isinstance(start, Start) and bool(start.parent))
     return sources
-
-
-def _mend_dotted_names(tables: Table) -> None:
-    """Release 0.3.0 recorded an amended weight of the source `a.b` under `b` in a source `a`."""
-    split: Table = {}
-    for name, own in list(tables.items()):
-        inner = [key for key in own if isinstance(own[key], dict)] if isinstance(own, dict) else []
-        split |= dotted({f"{name}.{key}": own.pop(key) for key in inner})
-        if inner and not own:
-            del tables[name]
-    override(tables, split)
 
 
 @read_twice

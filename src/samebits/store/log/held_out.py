@@ -15,6 +15,7 @@ from samebits.data.chunks import fingerprint_of
 from samebits.data.recorded import Move
 from samebits.data.table import held_out_files
 from samebits.errors import Damaged, Refused
+from samebits.sources import Sources
 from samebits.spec import vocab_of
 from samebits.store.backends.files import Store
 from samebits.store.checkpoints.manifests import read_manifest
@@ -41,13 +42,13 @@ class HeldOut(Struct, frozen=True):
     text: str | None = None
 
     @staticmethod
-    def of(sources: Table) -> "HeldOut":
-        table = sources.get("data", {})
+    def of(sources: Sources) -> "HeldOut":
+        table = sources.data
         return HeldOut(
-            sources.get("held_out"),
+            sources.held_out,
             table if isinstance(table.get("held_out"), list) else None,
-            sources.get("held_out_tables", {}),
-            sources.get("held_out_sets", {}),
+            sources.held_out_tables,
+            sources.held_out_sets,
         )
 
 
@@ -79,7 +80,7 @@ def held_out_in(store: Store, generation: Generation | None) -> HeldOut | None:
         raise Damaged(f"The file in {store.path('sources')} is malformed: {error}.") from None
 
 
-def held_out_at(log: RunLog, sources: Table, checkpoint: Checkpoint) -> HeldOut:
+def held_out_at(log: RunLog, sources: Sources, checkpoint: Checkpoint) -> HeldOut:
     """What was measured at a checkpoint's step, which had these `sources`."""
     own = next((each for each in _generations(log) if each.number == checkpoint.generation), None)
     held_out = held_out_for(log, sources, _described_generation(log.store, checkpoint) or own)
@@ -97,7 +98,7 @@ def _described_generation(store: Store, checkpoint: Checkpoint) -> Generation | 
 
 
 def held_out_for(
-    log: RunLog, sources: Table, generation: Generation | None, search: bool = True
+    log: RunLog, sources: Sources, generation: Generation | None, search: bool = True
 ) -> HeldOut:
     """What the hosts of `generation` measure at steps with these `sources`.
 
@@ -115,7 +116,7 @@ def held_out_for(
     return as_moved(log, recorded, None, ())
 
 
-def _as_it_can_be_read(log: RunLog, brought: HeldOut, sources: Table) -> HeldOut:
+def _as_it_can_be_read(log: RunLog, brought: HeldOut, sources: Sources) -> HeldOut:
     """The form of the hosts' set that has its fingerprint.
 
     A text whose tokenizer was amended away and deleted has none. It takes the new tokenizer, and
@@ -138,11 +139,11 @@ def _are_one_set(brought: HeldOut, recorded: HeldOut) -> bool:
     return brought.fingerprint == recorded.fingerprint
 
 
-def as_amended(log: RunLog, own: HeldOut, sources: Table) -> HeldOut:
+def as_amended(log: RunLog, own: HeldOut, sources: Sources) -> HeldOut:
     """The hosts' files, cut as at steps with these `sources` if they were cut as at others."""
-    if not (table := own.table) or not (data := sources.get("data")):
+    if not (table := own.table) or not (data := sources.data):
         return own
-    others = [each.get("data", {}) for each in _sources_of_each_era(log)]
+    others = [each.data for each in _sources_of_each_era(log)]
 
     def is_another_eras(key: str) -> bool:
         value = table.get(key)
@@ -208,7 +209,7 @@ def may_lack_fingerprints(log: RunLog) -> bool:
     """
     restarts = (each for each in _generations(log) if each.number > 1 or log.state.origin)
     releases = (each.versions.get("samebits") for each in restarts)
-    return "edition" not in log.sources() or not {"0.2.0", "0.3.0"}.isdisjoint(releases)
+    return not log.sources().edition or not {"0.2.0", "0.3.0"}.isdisjoint(releases)
 
 
 def _is_there(log: RunLog, held_out: HeldOut) -> bool:
@@ -222,7 +223,7 @@ def _of_each_era(log: RunLog) -> Iterator[HeldOut]:
     return map(HeldOut.of, _sources_of_each_era(log))
 
 
-def _sources_of_each_era(log: RunLog) -> Iterator[Table]:
+def _sources_of_each_era(log: RunLog) -> Iterator[Sources]:
     amendments = log.state.all_amendments
     return (log.sources(amendments[:count]) for count in range(len(amendments) + 1))
 

@@ -3,15 +3,15 @@
 import os
 import shlex
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import filterfalse
-from typing import Any
 
 import msgspec
 
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.results.record import StepRecord
+from samebits.sources import Sources
 from samebits.spec import Spec
 from samebits.store.backends.files import Store, open_store
 from samebits.store.checkpoints.folders import list_folders
@@ -215,7 +215,7 @@ class RunLog:
     def start(
         self,
         spec: bytes,
-        sources: Mapping[str, Any] | None = None,
+        sources: Sources | None = None,
         parent: Parent | None = None,
         origin: Checkpoint | None = None,
         descent: Descent | None = None,
@@ -263,11 +263,11 @@ class RunLog:
             raise no_run(self.store)
         return spec_after(self.store, self.state.start, amendments)
 
-    def sources(self, amendments: Sequence[Amended] = ()) -> dict[str, Any]:
+    def sources(self, amendments: Sequence[Amended] = ()) -> Sources:
         """Where the data and starting weights were at the start, or after `amendments`: a hint."""
         if amendments:
             return read_sources(self.store, amendments[-1])
-        return read_sources(self.store, self.state.start) if self.state.start else {}
+        return read_sources(self.store, self.state.start) if self.state.start else Sources()
 
     def checkpoint(self, step: int | None = None) -> Checkpoint:
         """The kept checkpoint of `step`, or the last one."""

@@ -9,6 +9,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from samebits.sources import Sources
 from samebits.store.backends.files import Store
 from samebits.store.log.description import read_sources
 from samebits.store.log.entries import Redone, RunState, SelfTestFailed
@@ -71,5 +72,5 @@ def delete_settled_evidence(store: Store, state: RunState) -> None:
 
 
 def began_from_a_run(store: Store, state: RunState) -> bool:
-    sources = read_sources(store, state.start) if state.start and not state.origin else {}
-    return bool(state.origin or sources.get("model", {}).get("weights_step"))
+    sources = read_sources(store, state.start) if state.start and not state.origin else Sources()
+    return bool(state.origin or sources.model.get("weights_step"))
