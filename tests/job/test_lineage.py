@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from samebits.errors import Unavailable
 from samebits.inference.lengths import context_length
 from samebits.job.resuming import by_the_first_rules
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.nn.purity import Watch
 from samebits.store.log.run_log import RunLog
 from tests.data.tokenizers import byte_level
 from tests.interop.export.test_exported_folders import MODELS, trained
@@ -112,16 +114,19 @@ def test_a_misnamed_tensor_is_refused(home):
     assert RunLog.open(home / "anew").sources().tokenizer
 
 
-def test_a_forward_that_opens_a_file_only_resumes_its_run(tmp_path):
+def test_a_forward_that_opens_a_file_is_refused_but_its_earlier_run_resumes(tmp_path):
     (path := tmp_path / "scale").write_text("2")
 
     class Scaled(Policy):
         def forward(self, batch):
             return super().forward(batch) * float(path.read_text())
 
-    assert_only_resumes(job := Job(Scaled(), ROWS, Train(2, 4)), tmp_path / "run", "opens a file")
+    with patch.object(Watch, "_require_no_outside_reads"):  # as in release 0.5.0
+        samebits.train_reference(Job(Scaled(), ROWS, Train(2, 4)), run := tmp_path / "run", until=1)
     with pytest.raises(Refused, match="opens a file"):
-        samebits.fork(tmp_path / "run", job, tmp_path / "fork", step=1)
+        Job(Scaled(), ROWS, Train(2, 4))
+    assert samebits.train_reference(samebits.stored_job(run, ROWS), run).step == 2
+    assert samebits.replay(run, data=ROWS, plain=True).equal == 2
 
 
 def test_a_run_without_a_checkpoint_gives_no_weights(tmp_path):

@@ -5,6 +5,7 @@ import sys
 from functools import partial
 from pathlib import Path
 from types import FunctionType, ModuleType, SimpleNamespace
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ import samebits
 from samebits import Job, Refused, Train, nn
 from samebits.data import Zipf
 from samebits.models.llama import Llama, LlamaConfig
+from samebits.nn.purity import Watch
 from tests import jobs, needs
 
 DATA = {"x": np.linspace(-1, 1, 32, dtype=np.float32).reshape(8, 4)}
@@ -250,11 +252,10 @@ def test_nor_for_a_forward_that_reads_its_surroundings(tmp_path, monkeypatch, af
     def job(scale):
         monkeypatch.setenv("SCALE", scale)
         Path("scale").write_text(scale)
-        return job_of(after)
+        with patch.object(Watch, "_require_no_outside_reads"):  # so that only the graphs tell
+            return job_of(after)
 
-    with monkeypatch.context() as earlier:  # Release 0.5.0 began runs whose forward opens a file.
-        earlier.setattr(Job, "require_fit_for_a_new_run", lambda _: None)
-        samebits.train_reference(job("2"), "run", until=1)
+    samebits.train_reference(job("2"), "run", until=1)
     upgrade(monkeypatch)
     with pytest.raises(Refused, match="stored_job"):
         samebits.train_reference(job("3"), "run")

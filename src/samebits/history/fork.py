@@ -122,7 +122,6 @@ def fork(
     if target.state.entries:
         raise taken
     _require_no_orphans(target.store)
-    job.require_fit_for_a_new_run(forked=True)
     require_plain_rows(job)
     require_as_in_pytorch(job)
     if not voided:

@@ -74,11 +74,8 @@ class Job:
     """
 
     held_out_fingerprint: str | None = None  # not in the spec, since no trained bit depends on it
-    moved_branch: str | None = (
-        None  # what to say if it isn't the run's job, since a branch has moved
-    )
+    moved_branch: str | None = None  # why it may not be the run's job
     other_batches: OtherBatches | None = None
-    _new_run_flaw: str | None = None  # of its model
     feeder: Feeder | None = None  # if it is to be trained, and has a feed with a function
 
     def __init__(
@@ -104,8 +101,7 @@ class Job:
         if isinstance(model, Imported):
             model = model.for_a_job(fields, train, weights, adapted=lora is not None)
             recorded = model.sources | recorded
-        graph, choice, flaw = trace_with_choice(model, fields, train)
-        self._new_run_flaw = model.new_run_flaw if isinstance(model, Imported) else flaw
+        graph, choice = trace_with_choice(model, fields, train)
         self.other_batches = OtherBatches(model, fields, train, graph, thawed=())
         weights = weights and meant_for(model, weights, train.seed)
         sources = sources or Sources(model=weights.origin if weights else {})
@@ -162,11 +158,9 @@ class Job:
         ):
             raise Refused(problem)
 
-    def require_fit_for_a_new_run(self, forked: bool = False) -> None:
-        """Refuses what a run of an earlier release may go on with. A fork has its own weights."""
-        if self._new_run_flaw:
-            raise Refused(self._new_run_flaw)
-        if not forked and isinstance(self.weights, FromArrays) and self.weights.new_run_flaw:
+    def require_fit_for_a_new_run(self) -> None:
+        """Refuses starting weights that a fork, or a run that has begun, would not read."""
+        if isinstance(self.weights, FromArrays) and self.weights.new_run_flaw:
             raise Refused(self.weights.new_run_flaw)
 
     def _adapt(self, model: nn.Module, lora: models.LoRA) -> None:
@@ -179,7 +173,7 @@ class Job:
         if frozen & thawed or has_frozen_output(graph):
             fields, train = self.data.fields, self._spec.train
             try:
-                retraced, choice, _ = trace_with_choice(model, fields, train, thawed)
+                retraced, choice = trace_with_choice(model, fields, train, thawed)
             except Refused as error:
                 raise Refused(
                     f"A frozen model is traced again for its adapters, and then: {error} "

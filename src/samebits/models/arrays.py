@@ -262,7 +262,7 @@ class FromArrays:
                         f"{shape}. To start a layer afresh, leave it out of the weights."
                     )
         lacking = (self.lacking_buffers.get(part.tensor) for part in fitted._places.values())
-        flaws = self.new_run_flaw, *lacking, fitted._misnamed(parameters)
+        flaws = *lacking, fitted._misnamed(parameters)
         fitted.new_run_flaw = next(filter(None, flaws), None)
         return fitted
 

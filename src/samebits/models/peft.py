@@ -71,7 +71,7 @@ class FromAdapter(FromArrays):
         self.held = set(own)  # the tensors that it has whole
         if isinstance(base, FromArrays):
             self.absent = {name: why for name, why in base.absent.items() if name not in own}
-            self.new_run_flaw, self.lacking_buffers = base.new_run_flaw, base.lacking_buffers
+            self.lacking_buffers = base.lacking_buffers
             self.drawn = base.drawn - own.keys() - base.absent.keys()
         self._copies = {name for name in own if self._is_copy(lora.layer_of(name))}
         self.flaw = link_outside(folder, [folder / ADAPTER_CONFIG, folder / ADAPTER_WEIGHTS])

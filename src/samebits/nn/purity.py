@@ -79,13 +79,6 @@ class Watch:
     def ran_users_code(self) -> bool:
         return bool(self._code)
 
-    @property
-    def new_run_flaw(self) -> str | None:
-        """Why no new run may train a model that `require_pure` passed. Release 0.5.0 began some."""
-        if self._numpys_clock:
-            return _TIMED_ONCE.format(self._numpys_clock)
-        return self._file and _OPENED_ONCE.format(self._file)
-
     def run(self, one_pass: Callable[[], _Result]) -> _Result:
         """Runs a pass under this watch's profiler. The caller's own profiler pauses meanwhile."""
         callers: Any = sys.getprofile()
@@ -149,8 +142,19 @@ class Watch:
             raise Refused(_TIMED_ONCE.format(self._clock))
         if self._unseeded:
             raise Refused(_DRAWN_ONCE.format("a generator without a seed"))
-        if not changed:
-            return
+        if changed:
+            self._require_no_lasting_change(watched, changed)
+        self._require_no_outside_reads()
+
+    def _require_no_outside_reads(self) -> None:
+        if self._numpys_clock:
+            raise Refused(_TIMED_ONCE.format(self._numpys_clock))
+        if self._file:
+            raise Refused(_OPENED_ONCE.format(self._file))
+
+    def _require_no_lasting_change(
+        self, watched: Callable[[], object], changed: dict[str, Observed]
+    ) -> None:
         start = time.monotonic()
         again = self._changed_by(watched)
         if again.keys().isdisjoint(changed):

@@ -23,7 +23,7 @@ REMEMBERS = (
     "first call. Make what should stay fixed in __init__, and compute the rest in each call. "
     "Report what you log with nn.metric, or in a PyTorch module's `metrics`."
 )
-# A run's sources say under this key how its graph's output was chosen. Up to 0.4.0 they didn't.
+# How a graph's output was chosen.
 MARKED, ONLY, SEVERAL = "marked", "only", "one of several"
 
 

@@ -70,11 +70,8 @@ def trace_with_choice(
     train: Train,
     thawed: Container[str] = (),
     rules: Rules = NEWEST_RULES,
-) -> tuple[Graph, str, str | None]:
-    """The graph, how its output was chosen, and any reason why no new run may train it.
-
-    The choice is `MARKED`, the `ONLY` one, or one of `SEVERAL`.
-    """
+) -> tuple[Graph, str]:
+    """The graph, and how its output was chosen: `MARKED`, the `ONLY` one, or one of `SEVERAL`."""
     require(
         isinstance(model, Module),
         f"The model must be an instance of samebits.nn.Module, not of {type(model)}.",
@@ -92,8 +89,8 @@ def trace_with_choice(
         )
     modules = [model, *(part for _, part in model.named_parts() if isinstance(part, Module))]
     with _leaving_no_tensors(modules):
-        graph, choice, flaw = _watched(model, modules, fields, train, thawed, rules)
-    return graph.with_rules(rules), choice, flaw
+        graph, choice = _watched(model, modules, fields, train, thawed, rules)
+    return graph.with_rules(rules), choice
 
 
 def _watched(
@@ -103,7 +100,7 @@ def _watched(
     train: Train,
     thawed: Container[str],
     rules: Rules,
-) -> tuple[Graph, str, str | None]:
+) -> tuple[Graph, str]:
     """The graph of a first pass, if later passes show that it can stand for every step."""
     watch = Watch([(type(module).__name__, module) for module in modules])
     tape = Tape(_names_in(model), thawed, rules)
@@ -114,7 +111,7 @@ def _watched(
         tape.choice if tape.output is not None else _choice_among(tape, _outputs(tape, loss, mask))
     )
     if not watch.ran_users_code:
-        return graph, choice, None
+        return graph, choice
     later: list[Graph | None] = []  # None for a pass that used cached tensors
 
     def another_pass() -> None:
@@ -130,7 +127,7 @@ def _watched(
     if later == [None]:
         another_pass()  # It meets any tensor that the second pass made from a cached one.
     require(all(each in (None, graph) for each in later), _UNSTEADY)
-    return graph, choice, watch.new_run_flaw
+    return graph, choice
 
 
 @contextmanager

@@ -92,8 +92,8 @@ def test_so_do_new_rope_parameters_for_a_config_of_transformers_4(tmp_path):
 @pytest.mark.slow
 def test_tying_an_output_layer_that_differs_needs_the_word_to_drop_it(tmp_path):
     saved(small("olmo2", tie_word_embeddings=False), tmp_path)
-    start = samebits.pretrained(tmp_path, tie_word_embeddings=True)
-    assert_only_resumes(job_of(*start, steps=2), tmp_path / "run", "differs from the embedding")
+    with pytest.raises(Refused, match="differs from the embedding"):
+        samebits.pretrained(tmp_path, tie_word_embeddings=True)
     model, _ = samebits.pretrained(tmp_path, tie_word_embeddings=True, ignore=["lm_head.weight"])
     assert model.module.lm_head.weight is model.module.model.embed_tokens.weight
 
@@ -106,13 +106,13 @@ def test_quantized_tensors_are_refused_whatever_the_config_says(tmp_path, dtype)
     rewrite(tmp_path, lambda x: x.update({name: x[name].to(getattr(torch, dtype))}))
     with pytest.raises(Refused, match="quantized"):
         samebits.load(tmp_path)
-    job = job_of(*samebits.pretrained(tmp_path), steps=2)
-    assert_only_resumes(job, tmp_path / "run", "quantized")
+    with pytest.raises(Refused, match="quantized"):
+        samebits.pretrained(tmp_path)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("way", ["wrapper", "adapter", "buffer"])
-def test_a_folders_flaw_passes_through_a_wrapper_or_an_adapter(tmp_path, way):
+@pytest.mark.parametrize("way", ["quantized", "buffer"])
+def test_a_folders_flaw_passes_through_an_adapter(tmp_path, way):
     base, name = saved(deepseek(), tmp_path / "base"), "model.layers.0.mlp.up_proj.weight"
     run = trained(
         tmp_path / "lora", *samebits.pretrained(base), lora=samebits.LoRA(2, layers=["o_proj"])
@@ -123,22 +123,8 @@ def test_a_folders_flaw_passes_through_a_wrapper_or_an_adapter(tmp_path, way):
         rewrite(base, lambda x: x.pop(BIAS))
     else:
         rewrite(base, lambda x: x.update({name: x[name].to(torch.int8)}))
-    model, _ = samebits.pretrained(base)
-    start = samebits.from_torch(WithLoss(model.module)) if way == "wrapper" else (model, adapter)
     with pytest.raises(Refused, match=BIAS if way == "buffer" else "quantized"):
-        trained(tmp_path / "run", *start)
-
-
-def test_a_part_of_a_quantized_model_is_refused_too(tmp_path):
-    class Body(WithLoss):
-        def forward(self, inputs):
-            return self.policy(inputs).last_hidden_state.square().mean()
-
-    name = "model.layers.0.mlp.up_proj.weight"
-    rewrite(saved(small("olmo2"), tmp_path), lambda x: x.update({name: x[name].to(torch.int8)}))
-    body = Body(samebits.pretrained(tmp_path)[0].module.model)
-    with pytest.raises(Refused, match="quantized"):
-        trained(tmp_path / "run", *samebits.from_torch(body), data={"inputs": np.ones((4, 3), int)})
+        trained(tmp_path / "run", samebits.pretrained(base)[0], adapter)
 
 
 @pytest.mark.slow
@@ -184,8 +170,8 @@ def test_rope_parameters_that_the_model_would_ignore_are_refused(tmp_path):
         "each type": LINEAR,
         "no effect": {BOTH_KINDS[1]: {"factor": 3.0}},
     }.items():
-        job = job_of(*samebits.pretrained(tmp_path, rope_parameters=keys), steps=2)
-        assert_only_resumes(job, tmp_path / refusal, refusal)
+        with pytest.raises(Refused, match=refusal):
+            samebits.pretrained(tmp_path, rope_parameters=keys)
     model, _ = samebits.pretrained(tmp_path, rope_parameters={"full_attention": LINEAR})
     scaled = {"full_attention": LINEAR | {"rope_theta": 7.0}}
     assert model.module.config.rope_parameters == bases | scaled
@@ -200,8 +186,8 @@ def test_rope_parameters_take_in_the_earlier_keys_beside_them(tmp_path):
     ):
         model, _ = samebits.pretrained(tmp_path, **keys)
         assert model.module.config.rope_parameters == LINEAR | base
-    model, _ = samebits.pretrained(tmp_path, rope_theta=8.0, rope_parameters=base)
-    assert "conflicts" in model.new_run_flaw
+    with pytest.raises(Refused, match="conflicts"):
+        samebits.pretrained(tmp_path, rope_theta=8.0, rope_parameters=base)
     saved(small("olmo2", rope_parameters=LINEAR | base), tmp_path)
     model, _ = samebits.pretrained(tmp_path, rope_scaling=None, rope_parameters=base)
     assert model.module.config.rope_parameters["rope_type"] == "default"

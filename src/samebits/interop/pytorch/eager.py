@@ -328,8 +328,6 @@ class Eager:
                     results["loss"].backward()
         if not jitter:
             watch.require_pure(partial(self._forward_only, batch))
-            if watch.new_run_flaw:
-                raise Refused(watch.new_run_flaw)
         return {name: np.array(x.item(), float) for name, x in results.items()}
 
     def remembers(self, batch: Mapping[str, Array]) -> bool:

@@ -46,7 +46,6 @@ from samebits.sources import Sources
 if TYPE_CHECKING:
     from samebits.interop.pytorch.capture import Capture
 
-NEW_RUN_FLAW = "_samebits_flaw"  # on a published module, so that it stays in wrappers and copies
 _NO_CACHE = (
     "It works without transformers' cache, which needs the layers numbered in their order. Set "
     "module.config.use_cache = False."
@@ -131,11 +130,6 @@ class Imported(Placed):
     def module(self) -> Any:
         """The PyTorch module. Its parameters' `requires_grad` says which of them train."""
         return self._module
-
-    @property
-    def new_run_flaw(self) -> str | None:
-        """Why it can only resume a stored run, if so."""
-        return next(filter(None, (vars(x).get(NEW_RUN_FLAW) for x in self._module.modules())), None)
 
     @property
     def options(self) -> tuple[object, ...]:

@@ -106,8 +106,6 @@ def require_plain_loss(module: Any, run: Callable[..., Any], batch: Mapping[str,
     if not has_plain_loss:
         raise Refused(f"{name} has a loss of its own. {_ADVICE}")
     watch.require_pure(is_plain)  # A counter or a clock may turn a term on.
-    if watch.new_run_flaw:
-        raise Refused(watch.new_run_flaw)
 
 
 def _has_plain_loss(

@@ -18,7 +18,7 @@ from samebits.interop.hf.folder import CONFIG
 from samebits.interop.hf.load import INDEX, WEIGHTS, adapter_beside, link_outside, weight_files
 from samebits.interop.hf.settings import TIED, text_settings
 from samebits.interop.hf.tensors import TYPES, read_header
-from samebits.interop.pytorch.model import NEW_RUN_FLAW, Imported, from_torch
+from samebits.interop.pytorch.model import Imported, from_torch
 from samebits.interop.pytorch.published_config import with_keys
 from samebits.interop.pytorch.transformers_models import config_of
 from samebits.models.arrays import QUANTIZED, FromArrays, drawn
@@ -67,7 +67,7 @@ def _load(
         with _checked_files(folder) as checked:
             as_published = transformers.AutoConfig.from_pretrained(checked, trust_remote_code=False)
             written = as_published.get_config_dict(checked)[0]
-            config, ignored = with_keys(as_published, written, keys)
+            config = with_keys(as_published, written, keys)
             kind = _class_of(transformers, config, keys)
             read = partial(_from_pretrained, torch, folder=folder, checked=checked)
             if _is_for_the_text(kind, config):
@@ -80,12 +80,8 @@ def _load(
         reason = str(error).strip().partition("\n")[0]
         raise Refused(f"transformers can't load {origin['pretrained']}: {reason}") from error
     _require_same_shapes(report, origin)
-    quantized = _quantized(module, folder)
-    if flaw := quantized or ignored:
-        for part in module.modules():  # A wrapper may take only one.
-            setattr(part, NEW_RUN_FLAW, flaw)
-    if untied := _tie_as_asked(module, origin):
-        setattr(module, NEW_RUN_FLAW, untied)
+    _require_floats(module, folder)
+    _tie_as_asked(module, origin)
     config = module.config
     module.config.name_or_path = module.name_or_path = str(folder)
     deviations = {}
@@ -106,7 +102,6 @@ def _load(
     weights.new_tensors = resized | weights.drawn
     weights.ambiguity = adapter_beside(folder, origin)
     weights.flaw = link_outside(folder)
-    weights.new_run_flaw = quantized
     if report["missing_keys"] or report["unexpected_keys"]:
         with torch.device("meta"):
             published = _published_model(transformers, module, as_published)
@@ -168,30 +163,28 @@ def _text_model(
     return module, report | {"unexpected_keys": left, "mismatched_keys": found["mismatched_keys"]}
 
 
-def _quantized(module: Any, folder: Path) -> str | None:
+def _require_floats(module: Any, folder: Path) -> None:
     """transformers casts a matrix of any type to floats, and drops the scales beside it."""
     matrices = {name.rpartition(".")[2] for name, x in module.named_parameters() if x.ndim > 1}
     for file in weight_files(folder):
         for name, entry in read_header(file)[1].items():
             if name.rpartition(".")[2] in matrices and entry.dtype not in (*TYPES, "F64"):
-                return QUANTIZED.format(f"{name} in {folder} is {entry.dtype}")
-    return None
+                raise Refused(QUANTIZED.format(f"{name} in {folder} is {entry.dtype}"))
 
 
-def _tie_as_asked(module: Any, origin: Table) -> str | None:
-    """Gives the flaw if it can't: transformers ties no output layer that has values of its own."""
+def _tie_as_asked(module: Any, origin: Table) -> None:
+    """transformers ties no output layer that has values of its own."""
     is_asked = origin.get(TIED) or text_settings(origin).get(TIED)
     is_dropped = HEAD in origin.get("ignore", ()) and getattr(module.config, TIED, False)
     if not (is_asked or is_dropped) or (head := module.get_output_embeddings()) is None:
-        return None
+        return
     if is_dropped:
         head.weight = module.get_input_embeddings().weight
     elif head.weight is not module.get_input_embeddings().weight:
-        return (
+        raise Refused(
             f"The output layer of {origin['pretrained']} differs from the embedding, but {TIED} "
             f'says that they are one. Leave that out, or drop it with model.ignore = ["{HEAD}"].'
         )
-    return None
 
 
 def _require_same_shapes(report: Table, origin: Table) -> None:

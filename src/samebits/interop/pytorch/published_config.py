@@ -18,18 +18,16 @@ from samebits.interop.hf.settings import (
 _UNSCALED = re.compile("rope_theta|partial_rotary_factor|section|interleaved")
 
 
-def with_keys(published: Any, written: Table, keys: Table) -> tuple[Any, str | None]:
+def with_keys(published: Any, written: Table, keys: Table) -> Any:
     """A new config, from the `written` JSON that gave the `published` one, and from `keys`.
 
     transformers derives settings from others as it builds a config, and never afterwards.
-    The config comes with a flaw if it ignores rotary keys, as a run of 0.5.0 may.
     """
-    flaws: list[str] = []
-    merged = _merged(published, written, keys, "model", flaws)
+    merged = _merged(published, written, keys, "model")
     try:
-        return _built(published, merged), next(iter(flaws), None)
+        return _built(published, merged)
     except Exception as error:  # Its validators raise errors of several libraries.
-        reason = flaws[0] if flaws else " ".join(str(error).split())
+        reason = " ".join(str(error).split())
         raise Refused(f"transformers refuses the model with {', '.join(keys)}: {reason}") from None
 
 
@@ -37,31 +35,26 @@ def _built(like: Any, written: Table) -> Any:
     return type(like).from_dict(copy.deepcopy(written))
 
 
-def _merged(published: Any, written: Table, keys: Table, where: str, flaws: list[str]) -> Table:
+def _merged(published: Any, written: Table, keys: Table, where: str) -> Table:
     if not keys:
         return written
     own = {published.attribute_map.get(key, key): value for key, value in keys.items()}
     if isinstance(own.get(ROPE), dict):
-        own = _in_one_table(own, where, flaws)
+        own = _in_one_table(own, where)
     merged = _without_derived(published, written, own, where)
     for key, value in own.items():
         if not (key in merged or key in written or _has_setting(published, key)):
             raise Refused(f"{where}.{key} is no setting of {type(published).__name__}.")
         part = getattr(published, key, None) if key in published.sub_configs else None
         if part is not None and isinstance(value, dict):
-            value = _merged(
-                part, written.get(key) or part.to_dict(), value, f"{where}.{key}", flaws
-            )
+            value = _merged(part, written.get(key) or part.to_dict(), value, f"{where}.{key}")
         elif key == ROPE and isinstance(value, dict):
-            try:
-                value = _merged_rope(getattr(published, ROPE, None) or {}, value, f"{where}.{key}")
-            except Refused as flaw:
-                flaws.append(str(flaw))
+            value = _merged_rope(getattr(published, ROPE, None) or {}, value, f"{where}.{key}")
         merged[key] = value
     return without_lost_layers(merged) | {k: x for k, x in own.items() if isinstance(x, list)}
 
 
-def _in_one_table(keys: Table, where: str, flaws: list[str]) -> Table:
+def _in_one_table(keys: Table, where: str) -> Table:
     """Beside `rope_parameters`, transformers would ignore the keys of its earlier releases."""
     moved = {key: keys[key] for key in ("rope_theta", "partial_rotary_factor") if key in keys}
     if "rope_scaling" in keys:
@@ -69,7 +62,7 @@ def _in_one_table(keys: Table, where: str, flaws: list[str]) -> Table:
         moved |= keys["rope_scaling"] or ({} if has_type else {"rope_type": "default"})
     others = (EARLIER_ROPE_KEYS & keys.keys()) - {*moved, "rope_scaling"}
     if twice := others or {key for key in moved if keys[ROPE].get(key, moved[key]) != moved[key]}:
-        flaws.append(f"{where}.{ROPE} conflicts with {min(twice)} beside it. Give only the table.")
+        raise Refused(f"{where}.{ROPE} conflicts with {min(twice)} beside it. Give only the table.")
     rest = {key: x for key, x in keys.items() if key not in ("rope_theta", "rope_scaling")}
     return rest | {ROPE: moved | keys[ROPE]}
 
