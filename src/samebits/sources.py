@@ -72,6 +72,17 @@ class Sources(Struct, frozen=True, omit_defaults=True, kw_only=True):
     not_only_linear: list[str] = []  # adapted layers that compute more than their product
     unlike_config: bool = False  # Only release 0.4.0 wrote it, and its exports are verified by it.
 
+    @property
+    def held_out_files(self) -> list[str]:
+        """All that the config named, in `[data]` or for a named set."""
+        files = self.data.get("held_out")
+        return [*(files if isinstance(files, list) else ()), *self.files_of_named_sets]
+
+    @property
+    def files_of_named_sets(self) -> list[str]:
+        named = [table.get("files") for table in self.held_out_tables.values()]
+        return [file for files in named if isinstance(files, list) for file in files]
+
     def __or__(self, other: "Sources") -> "Sources":
         """These, with each field of `other` that is not at its default."""
         unset = asdict(Sources())

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 
 import samebits
 from samebits.arithmetic import kernels
+from samebits.compat.old_graphs import by_the_first_rules
 from samebits.graph.ops import OPS
 from samebits.job import Job
-from samebits.job.resuming import by_the_first_rules
 from samebits.reference.trainer import Reference
 from samebits.spec import Spec, differences
 from tests.arithmetic.machine import INSTRUCTION_SETS

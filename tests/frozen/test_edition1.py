@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 import samebits
-from samebits.job.resuming import by_the_first_rules
+from samebits.compat.old_graphs import by_the_first_rules
 from tests.frozen.edition1 import CHANGED, DATA, REFUSED, job_of, steps_of
 
 STORED = Path(__file__).parent / "first_release"

@@ -15,7 +15,7 @@ def test_the_recorded_hash_alone_tells_the_tokenizer_from_an_edited_one(tmp_path
     home = shutil.copytree(STORED, tmp_path / "home")
     sources, folder = RunLog.open(home / "run").sources(), home / "tokenizer"
     moved = with_moved_paths(sources, sources.data["tokenizer"], folder)
-    del moved["data"]["tokenizer_built"]  # It has a second hash.
+    del moved.data["tokenizer_built"]  # It has a second hash.
     assert unchanged_tokenizer(moved).source == str(folder)
     (folder / "tokenizer_config.json").write_text(json.dumps({"eos_token": "o"}))
     with pytest.raises(TokenizerChanged):

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 
 import samebits
 from samebits import Job, Refused, Train, nn
+from samebits.compat.old_graphs import by_the_first_rules
 from samebits.data import hub
 from samebits.data.text.tokenizer import load_tokenizer
 from samebits.errors import Unavailable
 from samebits.inference.lengths import context_length
-from samebits.job.resuming import by_the_first_rules
 from samebits.models.llama import Llama, LlamaConfig
 from samebits.nn.purity import Watch
 from samebits.store.log.run_log import RunLog

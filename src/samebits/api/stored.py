@@ -126,16 +126,6 @@ def from_the_run(
     return host, settings
 
 
-def records_settings(log: RunLog) -> bool:
-    """Whether the run's settings are on record.
-
-    Release 0.3.0 was the first to record settings, and samples, but not for a new fork.
-    """
-    if (current := log.state.current) is None:
-        return log.state.origin is None or log.sources().settings is not None
-    return bool(current.settings) or log.sources().samples is not None
-
-
 def _keys(tables: Table, section: str) -> Table:
     if not isinstance(table := tables.pop(section, {}), dict):
         raise Refused(f"Can't set {section}. Name a key in a section, as in data.files.")

@@ -11,7 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from samebits import config
-from samebits.api.stored import from_the_run, records_settings
+from samebits.api.stored import from_the_run
 from samebits.api.tracking import CALL, Call
 from samebits.cluster.events import Event, Notice
 from samebits.cluster.host.launch import Outcome, require_counts, run_hosts, spread
@@ -19,8 +19,10 @@ from samebits.cluster.host.notices import Notices
 from samebits.cluster.protocol.terms import with_given
 from samebits.cluster.protocol.wrong_hosts import late_void
 from samebits.compat.callers_rows import with_the_runs_rows
+from samebits.compat.old_graphs import has_only_newer_rules, kept_flaws
 from samebits.compat.old_names import require_the_suspected_name
 from samebits.compat.old_rows import require_the_runs_rows
+from samebits.compat.old_settings import NO_SETTINGS, records_settings
 from samebits.config import Cluster, Overrides, Settings
 from samebits.data.bucket import file_at
 from samebits.data.downloads import on_disk
@@ -39,7 +41,7 @@ from samebits.job.differences import require_the_runs_data
 from samebits.job.feeding import require_a_function, require_a_whole_model
 from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.job.inheriting import as_it_was_forked
-from samebits.job.resuming import has_only_newer_rules, kept_flaws, require_same_model, resuming
+from samebits.job.resuming import require_same_model, resuming
 from samebits.job.startable import require_startable
 from samebits.models import Weights
 from samebits.models.trained.lineage import require_the_runs_tokenizer
@@ -66,10 +68,6 @@ OnEvent = Callable[[Event], object]
 _RETRACED = (
     "This release traces the model to other operations than the one that began the run. The run "
     "goes on with its stored graph, and keeps its bits. A fork gets the new graph."
-)
-_NO_SETTINGS = (
-    "An earlier release didn't record this run's settings, such as [eval] and [checkpoint], so "
-    "they are at their defaults. To keep its own, give its config once, or give them with --set."
 )
 
 
@@ -327,7 +325,7 @@ def job_for(
     elif jobs_era.amendments and jobs_era.amendments[-1].steps < jobs_era.first_step and on_event:
         on_event(Notice(jobs_era.amendments[-1].describe()))  # It names a superseding fork.
     if isinstance(job, HostJob) and on_event and not records_settings(log):
-        on_event(Notice(_NO_SETTINGS))
+        on_event(Notice(NO_SETTINGS))
     require_the_runs_tokenizer(job.sources, [era.sources for era in eras])
     require_untrained(resumed, eras)
     host_job = _with_kept_weights(store, for_the_run(resumed, eras))

@@ -16,6 +16,7 @@ from samebits.audit.inputs import Inputs, Mismatch, compare_specs
 from samebits.audit.status import Run
 from samebits.cluster.events import Notice
 from samebits.compat.callers_rows import as_the_runs_read, with_the_runs_rows
+from samebits.compat.old_held_out import may_lack_fingerprints
 from samebits.data.recorded import names_files
 from samebits.data.table import tokenizes
 from samebits.errors import Damaged, Refused
@@ -26,7 +27,7 @@ from samebits.job.resuming import resuming
 from samebits.job.row_samples import OnFewRows, refuse
 from samebits.models import Weights
 from samebits.spec import Spec, differences
-from samebits.store.log.held_out import HeldOut, held_out_fingerprints, may_lack_fingerprints
+from samebits.store.log.held_out import HeldOut, held_out_fingerprints
 from samebits.store.log.run_log import RunLog
 from samebits.store.starting import stored_weights
 

@@ -11,6 +11,7 @@ from samebits import config
 from samebits.arithmetic import machine
 from samebits.audit.status import Run
 from samebits.cluster.protocol.terms import TIMEOUT, flatten, with_given
+from samebits.compat.old_settings import retention_before
 from samebits.config import Settings, Table
 from samebits.errors import Refused
 from samebits.history.amended_data import with_data
@@ -27,7 +28,6 @@ from samebits.planning.pipelines import check_stages
 from samebits.sources import Sources
 from samebits.spec import Spec, differences
 from samebits.store import open_store
-from samebits.store.checkpoints.retention import retention_of
 from samebits.store.log.description import describe
 from samebits.store.log.entries import Amended, RunState
 from samebits.store.log.run_log import RunLog
@@ -122,7 +122,7 @@ def _draft(
             raise Refused(f"Can't set {section}. Name a key in a section, as in optimizer.lr.")
     recipe = {name: tables.pop(name) for name in (*RECIPE, "data") if name in tables}
     was = era.amendments[-1].settings if era.amendments else {}
-    settings = _retention_before(log, dropped) | _with_settings(era, was, tables)
+    settings = retention_before(log, dropped) | _with_settings(era, was, tables)
     new = with_recipe(era, recipe, after)
     if recipe or tables:  # A withdrawal alone may leave no step to come.
         _require_steps(old, new, after, log.state)
@@ -180,25 +180,6 @@ def _last_step_before_skips(old: Spec, new: Spec, after: int) -> int | None:
     """The last step that a live job may commit before a change of `train.skip` must hold."""
     named = [step for step in set(new.train.skip) ^ set(old.train.skip) if step > after]
     return min(named) - 1 if named else None
-
-
-def _retention_before(log: RunLog, withdrawn: tuple[Amended, ...]) -> Table:
-    """The settings that undo these amendments' retention, if it was recorded as the run's own.
-
-    Jobs of release 0.5.0 and earlier did that.
-    """
-    now, settings = log.state.current, {}
-    if not (now and now.retention) or now.retention.unamended:
-        return {}
-    for name in "keep", "keep_every":
-        key, value = f"checkpoint.{name}", getattr(now.retention, name)
-        if key in now.settings or all(each.settings.get(key) != value for each in withdrawn):
-            continue
-        states = (each.state for each in log.generations() if each.state)
-        before = next((each for each in states if key not in each.settings), RunState())
-        if (own := getattr(retention_of(before), name)) != value:
-            settings[key] = own
-    return settings
 
 
 def _last_settings(state: RunState) -> Settings:

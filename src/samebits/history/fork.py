@@ -13,6 +13,7 @@ from samebits.audit.status import Run
 from samebits.audit.step_history import step_record
 from samebits.cluster.protocol.terms import not_default
 from samebits.compat.callers_rows import with_the_runs_rows
+from samebits.compat.old_graphs import forking
 from samebits.compat.old_rows import require_the_parents_rows
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.history.forked_job import Given, eras_in_force, forked_job
@@ -24,7 +25,7 @@ from samebits.job.data_finder import Era
 from samebits.job.differences import config_differences
 from samebits.job.inheriting import as_it_was_forked, kept_amendments
 from samebits.job.padding import require_plain_rows
-from samebits.job.resuming import forking, resuming
+from samebits.job.resuming import resuming
 from samebits.models.trained import lineage
 from samebits.optim.optimizer import Floats
 from samebits.reference.imports import require_as_in_pytorch

@@ -10,18 +10,13 @@ from msgspec.structs import replace
 
 from samebits.audit.activity import said_by
 from samebits.cluster.protocol.terms import PROTOCOL, TIMEOUT
+from samebits.compat.old_generations import require_no_earlier_generation
 from samebits.config import LONGEST_TIMEOUT, Cluster
 from samebits.errors import Unavailable
 from samebits.store import Store
 from samebits.store.evidence.children import Notes
 from samebits.store.log.entries import Entry, Rewound, RunState
-from samebits.store.log.lease import (
-    Lease,
-    read_lease,
-    require_no_earlier_generation,
-    require_no_other_release,
-    write_lease,
-)
+from samebits.store.log.lease import Lease, read_lease, require_no_other_release, write_lease
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.incoming import finish_incoming
 

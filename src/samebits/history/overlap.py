@@ -14,6 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from samebits.compat.callers_rows import callers_rows
+from samebits.compat.old_held_out import may_be_the_first_releases
 from samebits.config import Table
 from samebits.data.corpus import (
     Corpus,
@@ -82,7 +83,7 @@ def with_samples(
     batches = job.other_batches.span if job.other_batches else None
     samples = samples_of(files)
     _require_split_off(job, _held_out_sets(job))
-    require_no_copies(job.data, samples, _held_out_sets(job), _named_sets_files(job.sources))
+    require_no_copies(job.data, samples, _held_out_sets(job), job.sources.files_of_named_sets)
     require_other_tokens(job.data, _held_out_sets(job), memo, () if held_out else old)
     samples |= token_samples_of(job.data)
     return job.sources | Sources(batches=batches, callers_rows=callers_rows(job), samples=samples)
@@ -99,7 +100,7 @@ def checked_sources(old: Spec, sources: Sources, step: int, job: Job, reshuffle:
     if job.spec.data != old.data:
         tokens = _as_tokens(in_use, _token_samples(old, sources))
         trained = list(dict.fromkeys([*trained, *tokens]))
-    named = _named_held_out_files(job.sources)
+    named = job.sources.held_out_files
     seen = _trained_files(trained, job, _held_out_sets(job), named)
     if (_held_out_fingerprints(job.sources) - _held_out_fingerprints(sources)) & used.keys():
         seen = seen or {"the new held-out rows"}
@@ -239,7 +240,7 @@ def _new_held_out_sets(job: Job, eras: Sequence[Era]) -> list[Dataset]:
     last = held_out_for(log, eras[0].sources, log.state.current, search=False)
     known = {HeldOut.of(era.sources).fingerprint for era in eras}
     known |= {last.fingerprint, *last.sets.values()}
-    if job.held_out is not None and _may_be_the_first_releases(job, job.held_out, log.sources()):
+    if job.held_out is not None and may_be_the_first_releases(job, job.held_out, log.sources()):
         known.add(job.held_out_fingerprint)
     return _held_out_sets_but(job, known)
 
@@ -248,16 +249,6 @@ def _held_out_sets_but(job: Job, known: Container[str | None]) -> list[Dataset]:
     named = [(job.sources.held_out_sets[name], each) for name, each in job.held_out_sets.items()]
     sets = [(job.held_out_fingerprint, job.held_out), *named]
     return [each for fingerprint, each in sets if each is not None and fingerprint not in known]
-
-
-def _may_be_the_first_releases(job: Job, held_out: Dataset, sources: Sources) -> bool:
-    """Whether `held_out` may be that of a run of release 0.1.0, which has no fingerprint of it."""
-    if sources.edition:
-        return False
-    if not sources.data or {*files_read(held_out)} == {*_named_held_out_files(sources)}:
-        return True
-    rows = held_out_rows(job.data)
-    return rows is not None and rows.seal() == job.held_out_fingerprint
 
 
 def with_ancestors(log: RunLog, sources: Sources) -> Sources:
@@ -361,16 +352,6 @@ def _is_all_in(samples: Samples, retyped: Samples) -> bool:
 
 def _held_out_sets(job: Job) -> list[Dataset]:
     return [each for each in (job.held_out, *job.held_out_sets.values()) if each is not None]
-
-
-def _named_held_out_files(sources: Sources) -> list[str]:
-    files = sources.data.get("held_out")
-    return [*(files if isinstance(files, list) else ()), *_named_sets_files(sources)]
-
-
-def _named_sets_files(sources: Sources) -> list[str]:
-    named = [table.get("files") for table in sources.held_out_tables.values()]
-    return [file for files in named if isinstance(files, list) for file in files]
 
 
 def _held_out_fingerprints(sources: Sources) -> set[str]:

@@ -10,6 +10,7 @@ from contextlib import suppress
 from msgspec import Struct
 from msgspec.structs import replace
 
+from samebits.compat.old_held_out import has_the_files_of_the_first_release
 from samebits.config import Table
 from samebits.data import Dataset, Mixture
 from samebits.data.bucket import in_mid_run
@@ -151,7 +152,7 @@ def for_the_run(job: Job, eras: Sequence[Era]) -> HostJob:
     known = {each.fingerprint for each in recorded}
     if (rows := held_out_rows(job.data)) is not None:  # Release 0.1.0 recorded none.
         known.add(rows.seal())
-    if is_unsealed := _has_the_files_of_the_first_release(job, recorded[0]):
+    if is_unsealed := has_the_files_of_the_first_release(job, recorded[0]):
         known.add(job.held_out_fingerprint)
     host.owns_held_out = job.held_out_fingerprint not in known or not first.sources.data
     _require_held_out_apart(host, eras)
@@ -165,13 +166,6 @@ def for_the_run(job: Job, eras: Sequence[Era]) -> HostJob:
         host.held_out_fingerprint = recorded[0].fingerprint
     host._spec = first.spec
     return host
-
-
-def _has_the_files_of_the_first_release(job: Job, first: HeldOut) -> bool:
-    """Whether the job holds out the files of a run of 0.1.0, which recorded only their paths."""
-    if first.table is None or first.fingerprint or job.held_out is None:
-        return False
-    return set(files_read(job.held_out)) == set(first.table["held_out"])
 
 
 def _describes(record: HeldOut, job: Job) -> bool:

@@ -16,6 +16,7 @@ from numpy.typing import ArrayLike
 
 from samebits.arithmetic import kernels, random
 from samebits.arithmetic.floats import F32, Array
+from samebits.compat.fixed_offsets import fixed_places
 from samebits.graph.graph import Graph
 from samebits.spec import Spec
 
@@ -31,7 +32,6 @@ _UNKNOWN = 2.0**-13  # of the largest term, for a row whose size no sum has show
 _AGREEING = 2.0**-4  # of the largest term, at most, though terms that agree have a large sum
 _RESTING = 2.0**-8  # of the largest term: a row of zeros falls no further
 _COARSEST = 2  # times the smallest term that AdamW remembers, whose weight then moves at 85% pace
-_GOLDEN = 0.618033988749895
 _MOST_TERMS = 2**14  # The floor alone is then up to a thousandth of the largest term.
 
 Peaks = Mapping[str, float]  # the largest magnitude for each parameter
@@ -101,7 +101,7 @@ class Offsets:
         for use in spec.graph.uses:
             self._uses.append((use.parameter, earlier[use.parameter]))
             earlier[use.parameter] += 1
-        places = _drawn_places if spec.unbiased_sums else _fixed_places
+        places = _drawn_places if spec.unbiased_sums else fixed_places
         by_count = {uses: places(spec, step, uses) for uses in set(earlier.values())}
         self._places = {name: by_count[uses] for name, uses in earlier.items()}
 
@@ -116,13 +116,6 @@ def _drawn_places(spec: Spec, step: int, uses: int) -> Array:
     words = random.words(spec.train.seed, "offsets", step, 0, 1 + terms)
     shift = (int(words[0]) + 0.5) * 2.0**-32
     return (np.argsort(words[1:], kind="stable").reshape(uses, -1) + shift) / terms
-
-
-def _fixed_places(spec: Spec, step: int, uses: int) -> Array:
-    """Those of a run of release 0.5.0 or earlier, which are the same in every step."""
-    leaves = spec.leaves(step)
-    turns = np.arange(uses)[:, None] * (_GOLDEN if spec.use_offsets else 0.0)
-    return np.asarray(((np.arange(leaves) + 0.5) / leaves + turns) % 1)
 
 
 def too_many_terms(graph: Graph) -> str | None:

@@ -5,8 +5,8 @@ import pytest
 
 import samebits
 from samebits import nn
+from samebits.compat.old_graphs import by_the_first_rules
 from samebits.graph.padding import skippable
-from samebits.job.resuming import by_the_first_rules
 from tests.interop.pytorch.modules import torch
 from tests.interop.pytorch.peers import agrees, job_of
 from tests.nn import harness

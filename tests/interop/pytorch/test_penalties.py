@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 import samebits
 from samebits.arithmetic.tree import Span
+from samebits.compat.old_graphs import by_the_first_rules
 from samebits.data.dataset import sample_order
-from samebits.job.resuming import by_the_first_rules
 from tests.interop.pytorch.modules import small, torch
 from tests.interop.pytorch.published import ROWS, WithLoss, trained
 

@@ -11,18 +11,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from samebits.arithmetic.floats import Array
+from samebits.compat.old_exports import earlier_tensors, first_edition_tensors
 from samebits.config import Table
 from samebits.errors import Damaged, Refused
 from samebits.interop.export.adapter import for_peft, require_called
 from samebits.interop.export.base import lacking
 from samebits.interop.export.built_in import BuiltIn, built_in_model, computes, trained_parts
 from samebits.interop.export.class_names import NamedClass, refusal_to_claim
-from samebits.interop.export.imported import (
-    earlier_tensors,
-    imported_contents,
-    uncompiled,
-    unrounded_tensors,
-)
+from samebits.interop.export.imported import imported_contents, uncompiled, unrounded_tensors
 from samebits.interop.export.loss_terms import why_unclear
 from samebits.interop.export.predictions import predictions
 from samebits.interop.hf import tensors
@@ -208,7 +204,7 @@ def _other_contents(
     if trained.lost and edition == 1:
         raise Damaged(trained.lost)
     if trained.starting and edition == 1:
-        return ExportContents(naming.first_edition_tensors(trained))
+        return ExportContents(first_edition_tensors(trained))
     if trained.imported and edition < 3:
         return ExportContents(earlier_tensors(trained))
     if trained.imported:

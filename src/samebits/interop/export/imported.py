@@ -1,6 +1,5 @@
 """Which tensors of a PyTorch module an export holds, and with which config."""
 
-import re
 from typing import NamedTuple
 
 import msgspec
@@ -26,7 +25,6 @@ from samebits.models.trained.model import Trained
 
 Tensors = dict[str, naming.LazyTensor]
 _NAME_CODE = ("auto_map", "custom_pipelines")  # which an export never has
-_WRAPPED = re.compile(r"(^|\.)(_orig_mod|base_layer|base_model\.model)\.")
 
 
 class ImportedContents(NamedTuple):
@@ -113,14 +111,6 @@ def _chosen_contents(
     return _of_model(trained, found[0], name)._replace(claims_stock=True)
 
 
-def earlier_tensors(trained: Trained) -> Tensors:
-    """What release 0.4.0 exported, by which its exports are verified."""
-    named, config = naming.source_tensors(trained), trained.sources.transformers
-    if not config or trained.sources.unlike_config or any(map(_WRAPPED.search, named)):
-        return named
-    return _tensors_of(trained, "", config)
-
-
 def _recorded_models(trained: Trained) -> list[TransformersModel]:
     if trained.sources.transformers_models is not None:
         return msgspec.convert(trained.sources.transformers_models, list[TransformersModel])
@@ -144,10 +134,10 @@ def _changed_in(trained: Trained, prefix: str) -> set[str]:
 def _of_model(trained: Trained, model: TransformersModel, class_name: str) -> ImportedContents:
     config = {key: value for key, value in model.config.items() if key != NEEDS_CLASS}
     config["architectures"] = [class_name]
-    return ImportedContents(_tensors_of(trained, model.prefix, config), config, prefix=model.prefix)
+    return ImportedContents(tensors_of(trained, model.prefix, config), config, prefix=model.prefix)
 
 
-def _tensors_of(trained: Trained, prefix: str, config: Table) -> Tensors:
+def tensors_of(trained: Trained, prefix: str, config: Table) -> Tensors:
     """transformers draws what was tied by hand, unless it is there under each of its names."""
     nodes, named = trained.graph.nodes, naming.source_tensors(trained)
     tables = {nodes[node.inputs[1]].name for node in nodes if node.op == "embedding"}

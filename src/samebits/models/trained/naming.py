@@ -117,19 +117,6 @@ def source_tensors(trained: Trained) -> dict[str, LazyTensor]:
     return found
 
 
-def first_edition_tensors(trained: Trained) -> dict[str, LazyTensor]:
-    """`source_tensors` of a run that began from arrays, as releases up to 0.3.0 gave them.
-
-    Their exports are checked against these.
-    """
-    assert trained.starting is not None
-    index, rest = trained.starting.index, trained.starting.rest
-    own = {name: SourceRows(name, name in trained.by_inputs) for name in trained.base_parameters}
-    found = {name: LazyTensor(e.shape, partial(rest, name)) for name, e in index.rest.items()}
-    found |= tensors_at(trained, {name: index.places.get(name, own[name]) for name in own})
-    return {name: x._replace(shape=index.shapes.get(name, x.shape)) for name, x in found.items()}
-
-
 def _tied(trained: Trained, places: Mapping[str, SourceRows]) -> dict[str, dict[str, SourceRows]]:
     """For each tensor that repeats parameters under another name, where it has them."""
     recorded = msgspec.convert(trained.sources.tied, dict[str, list[SourceRows]])

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 
+from samebits.compat.old_generations import require_no_earlier_generation
 from samebits.errors import Damaged, SamebitsError, Unavailable
 from samebits.spec import Spec
 from samebits.store.backends.files import Store
@@ -10,7 +11,7 @@ from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.folders import list_folders
 from samebits.store.checkpoints.retention import is_garbage, kept_for_good
 from samebits.store.log.entries import Checkpoint, Pinned
-from samebits.store.log.lease import require_no_earlier_generation, require_no_other_release
+from samebits.store.log.lease import require_no_other_release
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import durable_log
 

@@ -82,7 +82,7 @@ def held_out_in(store: Store, generation: Generation | None) -> HeldOut | None:
 
 def held_out_at(log: RunLog, sources: Sources, checkpoint: Checkpoint) -> HeldOut:
     """What was measured at a checkpoint's step, which had these `sources`."""
-    own = next((each for each in _generations(log) if each.number == checkpoint.generation), None)
+    own = next((each for each in generations_of(log) if each.number == checkpoint.generation), None)
     held_out = held_out_for(log, sources, _described_generation(log.store, checkpoint) or own)
     amended = as_amended(log, held_out, sources) if held_out.own else held_out
     # Only what hosts brought has a fingerprint, by which a reader refuses changed files.
@@ -196,20 +196,10 @@ def _first_there(log: RunLog, recorded: HeldOut, others: Sequence[HeldOut]) -> H
 
 def held_out_fingerprints(log: RunLog) -> Iterator[str | None]:
     """The fingerprint of every held-out set on record. The log is read only as far as asked."""
-    brought = filter(None, (held_out_in(log.store, each) for each in _generations(log)))
+    brought = filter(None, (held_out_in(log.store, each) for each in generations_of(log)))
     for each in chain(_of_each_era(log), brought):
         yield each.fingerprint
         yield from each.sets.values()
-
-
-def may_lack_fingerprints(log: RunLog) -> bool:
-    """Whether the run may have had held-out files whose fingerprint is not on record.
-
-    Release 0.1.0 recorded none, and those up to 0.3.0 none that a restart brought.
-    """
-    restarts = (each for each in _generations(log) if each.number > 1 or log.state.origin)
-    releases = (each.versions.get("samebits") for each in restarts)
-    return not log.sources().edition or not {"0.2.0", "0.3.0"}.isdisjoint(releases)
 
 
 def _is_there(log: RunLog, held_out: HeldOut) -> bool:
@@ -228,7 +218,7 @@ def _sources_of_each_era(log: RunLog) -> Iterator[Sources]:
     return (log.sources(amendments[:count]) for count in range(len(amendments) + 1))
 
 
-def _generations(log: RunLog) -> Iterator[Generation]:
+def generations_of(log: RunLog) -> Iterator[Generation]:
     """The newest first."""
     entries = (record.entry for record in log.generations())
     return (entry for entry in entries if isinstance(entry, Generation))

@@ -1,6 +1,5 @@
 """The lease's files: the one with the highest number says which host leads."""
 
-import shlex
 import time
 from contextlib import suppress
 
@@ -9,9 +8,6 @@ from msgspec import Struct
 
 from samebits.errors import Refused
 from samebits.store.backends.files import Store
-from samebits.store.hashed import FORMAT, format_of
-from samebits.store.log.records import entry_name
-from samebits.store.log.run_log import RunLog
 
 LEASES = "cluster/leases"
 
@@ -117,19 +113,4 @@ def require_no_other_release(store: Store, protocol: str) -> None:
         raise Refused(
             f"Another release of samebits is training the run in {store.url}, so nothing was "
             "changed. Give the command with the hosts' release, or stop the job first."
-        )
-
-
-def require_no_earlier_generation(log: RunLog) -> None:
-    """Refuses an entry that a job outlives, while an earlier release's generation is live.
-
-    No silence tells a dead job from a paused one, and a `reference` holds no lease at all.
-    """
-    store, state = log.store, log.state
-    if state.live and format_of(store.read(entry_name(state.entries - 1)) or b"") != FORMAT:
-        raise Refused(
-            f"An earlier release of samebits may still be training the run in {store.url}, and "
-            "would lose its unsaved steps, so nothing was changed. Give the command with that "
-            "release, or start the run with this one first. If that job is dead, `samebits rewind "
-            f"{shlex.quote(store.url)} --to {state.step}` says so, and voids nothing."
         )

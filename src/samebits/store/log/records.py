@@ -12,6 +12,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
+from samebits.compat.old_states import as_older_releases
 from samebits.errors import Damaged, Unavailable
 from samebits.store.backends.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import decode_hashed
@@ -28,7 +29,6 @@ from samebits.store.log.entries import (
 )
 from samebits.store.log.rules import fold
 from samebits.system import pages
-from samebits.trust.faults import Checks
 
 FOLDER_ENTRIES = 1000
 STATE_EVERY = 64
@@ -197,18 +197,9 @@ def follow(store: Store, state: RunState, head: str, record: Record) -> RunState
         raise Damaged(f"{where} breaks the rules of the log: {error}.") from None
     if record.state is None or record.state == state:
         return state
-    if record.state not in _as_older_releases(state):
+    if record.state not in as_older_releases(state):
         raise Damaged(f"{where} holds a state that the entries before it don't add up to.")
     return record.state
-
-
-def _as_older_releases(state: RunState) -> Iterator[RunState]:
-    """The state as samebits 0.2.0 and 0.1.0 wrote it, each without the keys that came later."""
-    yield replace(state, checks=replace(state.checks, since={}, gaps=(), turns={}))
-    if current := state.current:
-        hosts = tuple(replace(host, hostname="") for host in current.hosts)
-        current = replace(current, hosts=hosts, retention=None, quarantined=(), streaks=())
-    yield replace(state, current=current, damaged=(), checks=Checks())
 
 
 def scan(
