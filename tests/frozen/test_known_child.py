@@ -5,8 +5,8 @@ import shutil
 import pytest
 
 import samebits
-from samebits.store.evidence.ancestors import OBJECTIONS, origin_of
 from samebits.store.evidence.children import Notes
+from samebits.store.evidence.objections import OBJECTIONS, origin_of
 from samebits.store.log.entries import Redone
 from samebits.store.log.run_log import RunLog
 from samebits.trust.rechecks import Dispute

@@ -3,8 +3,8 @@
 import shutil
 
 import samebits
-from samebits.store.evidence.ancestors import read_note
 from samebits.store.evidence.children import Notes
+from samebits.store.evidence.objections import read_note
 from samebits.store.log.records import has_entry
 from samebits.store.log.run_log import RunLog
 from tests.frozen import noted_origins

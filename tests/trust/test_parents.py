@@ -7,8 +7,8 @@ import pytest
 
 import samebits
 from samebits.store.backends.witnesses import LASTING
-from samebits.store.evidence.ancestors import OBJECTIONS, read_note
 from samebits.store.evidence.children import Notes
+from samebits.store.evidence.objections import OBJECTIONS, read_note
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command
 from tests.frozen.open_evidence import flip

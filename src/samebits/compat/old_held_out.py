@@ -1,18 +1,11 @@
 """Held-out data of which releases up to 0.3.0 recorded no fingerprint."""
 
-from samebits.data import Dataset
 from samebits.data.dataset import Dataset
-from samebits.data.held_out_leaks import (
-    files_read,
-)
+from samebits.data.held_out_leaks import files_read
 from samebits.data.table import held_out_rows
-from samebits.job import Job
 from samebits.job.definition import Job
 from samebits.sources import Sources
-from samebits.store.log.held_out import (
-    HeldOut,
-    generations_of,
-)
+from samebits.store.log.held_out import HeldOut, generations_of
 from samebits.store.log.run_log import RunLog
 
 

@@ -4,9 +4,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from samebits.store.log.entries import (
-    RunState,
-)
+from samebits.store.log.entries import RunState
 from samebits.trust.faults import Checks
 
 

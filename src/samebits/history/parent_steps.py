@@ -24,7 +24,8 @@ from samebits.job import Job
 from samebits.job.data_finder import era_after
 from samebits.store import open_store
 from samebits.store.checkpoints.reading import verdict_on, warn_if_unknown
-from samebits.store.evidence.ancestors import Objection, unproven_origins
+from samebits.store.evidence.ancestors import unproven_origins
+from samebits.store.evidence.objections import Objection
 from samebits.store.log.entries import Redone, Unproven
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.agreement import require_current

@@ -2,9 +2,7 @@
 
 from msgspec.structs import replace
 
-from samebits.compat.old_graphs import (
-    has_only_newer_rules,
-)
+from samebits.compat.old_graphs import has_only_newer_rules
 from samebits.errors import Refused
 from samebits.job.definition import Job
 from samebits.spec import Spec, differences

@@ -17,10 +17,7 @@ from samebits.interop.hf.load import PublishedWeights
 from samebits.interop.hf.settings import EARLIER_ROPE_KEYS, positions_in
 from samebits.interop.pytorch.model import Imported
 from samebits.interop.pytorch.module_weights import with_modules_own
-from samebits.interop.pytorch.transformers_models import (
-    chosen_length,
-    chosen_tokens,
-)
+from samebits.interop.pytorch.transformers_models import chosen_length, chosen_tokens
 from samebits.models.architecture import built_in_parts, table_of
 from samebits.models.arrays import FromArrays
 from samebits.models.lazy_arrays import unread_state

@@ -16,11 +16,7 @@ from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
 from itertools import islice
-from types import (
-    CodeType,
-    FrameType,
-    ModuleType,
-)
+from types import CodeType, FrameType, ModuleType
 from typing import Any, TypeVar
 
 from samebits.errors import Refused

@@ -19,7 +19,9 @@ from samebits.cluster.host.activity import TICK, ActivityCounters
 from samebits.cluster.host.fleet_processes import FleetContext, fork_fleet
 from samebits.cluster.host.holding import Holding, new_slots
 from samebits.cluster.host.leaf_keeper import LeafKeeper
-from samebits.cluster.host.rank import Rank, RankContext, SharedOrders, Stopping
+from samebits.cluster.host.rank import Rank, Stopping
+from samebits.cluster.host.rank_context import RankContext
+from samebits.cluster.host.shared_orders import SharedOrders
 from samebits.cluster.protocol.actions import KillRanks, StartRanks
 from samebits.cluster.protocol.messages import (
     Activity,

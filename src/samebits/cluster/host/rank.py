@@ -14,44 +14,33 @@ import msgspec
 
 from samebits.arithmetic.selftest import WrongAnswer
 from samebits.arithmetic.tree import Span
-from samebits.cluster.host.activity import FULL_SAVE, ActivityCounters, CountedSlots
-from samebits.cluster.host.holding import Holding
+from samebits.cluster.host.activity import FULL_SAVE, CountedSlots
 from samebits.cluster.host.increments import IncrementWriter
 from samebits.cluster.host.pass_timer import PassTimer
+from samebits.cluster.host.rank_context import RankContext
+from samebits.cluster.host.rank_load import load_state
 from samebits.cluster.host.rescue import Rescue
-from samebits.cluster.host.shard_exchange import ShardExchange
-from samebits.cluster.host.state_exchange import StateExchange
 from samebits.cluster.host.tracing import Tracer
 from samebits.cluster.protocol.colocation import machines_of, ranks_beside
 from samebits.cluster.protocol.messages import Failure, Ready, Stepped, Trouble, Written
-from samebits.cluster.protocol.plans import GenerationPlan, Orders
-from samebits.config import Cluster
 from samebits.data import Dataset
 from samebits.errors import Damaged, Unavailable
-from samebits.job import Job
-from samebits.layout.layout import Layout
 from samebits.results import held_out
-from samebits.store import Store
 from samebits.store.checkpoints.frozen import FrozenWeights
 from samebits.store.checkpoints.snapshot import Snapshot, upload_ticket
 from samebits.store.checkpoints.sums import SumsRecorder
-from samebits.store.log.entries import Checkpoint
-from samebits.store.log.loading import Loading, Source
 from samebits.system import machine, pages, processes, shared
 from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
-from samebits.system.shared import Counters, Semaphore
 from samebits.training.feeders import FeedClient
-from samebits.training.host_memory import HostMemory
 from samebits.training.kept_leaves.exchange import KeptLeafDiffers
 from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.spawn import RankProcess, fork_rank
 from samebits.training.state_loader import WrongDigest
-from samebits.training.totals import ABANDON, SAVE, STOP, TRIAL
+from samebits.training.totals import SAVE, STOP, TRIAL
 from samebits.training.worker import StepAbandoned, Worker
 from samebits.transport.addresses import Address
-from samebits.transport.key_pairs import KeyPair
 from samebits.transport.mesh import Mesh, PeerLost, RankKeys
 
 CROWDED = 4  # threads for each core, past which ranks make way for the agents' heartbeats
@@ -61,95 +50,6 @@ NICE_STEP = 1.25  # what each step of niceness divides a thread's share of a cor
 
 class Stopping(msgspec.Struct, frozen=True):
     """The rank has taken its last step, and only its checkpoint is left to write."""
-
-
-class SharedOrders:
-    """The leader's latest orders, in memory that the fork server shares with its ranks."""
-
-    LIMIT, SAVE, STOP, TRIAL, OUTAGES, UPLOADS, REACHED, ABANDON, POSTS, RESCUE, BROKEN = range(11)
-
-    def __init__(self) -> None:
-        self._counters = Counters(11)
-
-    def post(self, orders: Orders) -> None:
-        self._counters.set(self.ABANDON, orders.abandon)
-        self._counters.set(self.RESCUE, orders.rescue)
-        self._counters.set(self.SAVE, orders.save)
-        self._counters.set(self.STOP, orders.stop)
-        self._counters.set(self.TRIAL, orders.trial)
-        self._counters.set(self.OUTAGES, orders.outages)
-        self._counters.set(self.UPLOADS, orders.uploads)
-        self._counters.set(self.REACHED, orders.reached)
-        self._counters.set(self.BROKEN, orders.chain_is_broken)
-        self._counters.set(self.LIMIT, min(orders.limit, 2**31 - 1))
-        self._counters.add(self.POSTS)
-
-    def outages(self) -> int:
-        """A count that grows while the leader can't reach the store."""
-        return self._counters.get(self.OUTAGES)
-
-    def reached(self) -> int:
-        return self._counters.get(self.REACHED)
-
-    def wait_for(self, step: int) -> None:
-        """Wait until the leader allows `step`."""
-        self._counters.wait(self.LIMIT, step)
-
-    def wait_until_saved(self, last_saved: int, step: int) -> None:
-        """Waits until the step's increment is committed, or held back for an ordered full save."""
-
-        def needs_a_base() -> bool:
-            return bool(self._counters.get(self.BROKEN) and self.flags(last_saved) & SAVE)
-
-        self._wait_until(lambda: self.reached() >= step or needs_a_base())
-
-    def is_saved_without_more(self, step: int, last_saved: int) -> bool:
-        """Waits until the step's increment is committed, or a full save is ordered."""
-        self._wait_until(lambda: self.reached() >= step or bool(self.flags(last_saved) & SAVE))
-        return self.reached() >= step
-
-    def _wait_until(self, holds: Callable[[], bool]) -> None:
-        while True:
-            posts = self._counters.get(self.POSTS)
-            if holds():
-                return
-            self._counters.wait(self.POSTS, posts + 1)
-
-    def wait_for_a_rescue(self) -> int:
-        """Returns the step to save."""
-        self._counters.wait(self.RESCUE, 1)
-        return self._counters.get(self.RESCUE)
-
-    def wait_to_upload(self, ticket: int) -> None:
-        self._counters.wait(self.UPLOADS, ticket + 1)
-
-    def flags(self, last_saved: int) -> int:
-        """Orders reach hosts at different times, so ranks act only on the all-reduced flags."""
-        stop = STOP if self._counters.get(self.STOP) else 0  # first, as it is posted after a save
-        save = SAVE if self._counters.get(self.SAVE) > last_saved else 0
-        trial = TRIAL if self._counters.get(self.TRIAL) else 0
-        abandon = ABANDON if self._counters.get(self.ABANDON) else 0
-        return save | stop | trial | abandon
-
-
-class RankContext(msgspec.Struct, frozen=True):
-    """What the ranks of one host inherit when they fork."""
-
-    job: Job
-    store: Store
-    cluster: Cluster
-    secret: bytes
-    pair: KeyPair
-    plan: GenerationPlan
-    layout: Layout
-    host: int
-    memory: HostMemory
-    orders: SharedOrders
-    holding: Holding
-    began: float  # when the fork server was told to start them
-    sums_slots: Semaphore  # for the uploads of increments
-    read_slots: Semaphore
-    activity: ActivityCounters
 
 
 class Rank:
@@ -235,7 +135,9 @@ class Rank:
             shared.will_use(state.spaces[self._rank])
         if plan.checkpoint:
             try:
-                loading = self._load(worker, *(plan.chain or [plan.checkpoint]))
+                loading = load_state(
+                    context, worker, self._frozen, *(plan.chain or [plan.checkpoint])
+                )
                 loading = msgspec.structs.replace(loading, computing=computing)
             except Damaged as error:
                 self._step = worker.loader.loaded
@@ -415,38 +317,6 @@ class Rank:
         if self._increments:
             with self._span("save wait"):
                 self._increments.cut_if_due(step, flags, must=bool(flags & (SAVE | STOP)))
-
-    def _load(self, worker: Worker, checkpoint: Checkpoint, *increments: Checkpoint) -> Loading:
-        """The manifest takes tens of megabytes in each rank, so nothing keeps it past this call."""
-        context, holding = self._context, self._context.holding
-        first = self._rank == context.layout.ranks_on(context.host).start
-        set_up = time.perf_counter() - context.began
-        with self._span("manifest"):
-            manifest = holding.manifest(context.store, checkpoint, first)
-        decoded = time.perf_counter() - context.began
-        owners = context.memory.relayed[self._rank]
-        self._frozen.follow(manifest, self._rank, context.layout.size)
-        exchange = ShardExchange(worker, owners, holding, context.began, self._frozen.read_shard)
-        left = StateExchange(worker, context.memory, context.began)
-        rest = partial(worker.loader.read_chain, context.store, manifest, exchange.read, increments)
-        last = increments[-1] if increments else checkpoint
-        with self._span("kept state"):
-            is_filled = bool(context.plan.chain) and left.read(
-                last.step, bool(increments), rest, bool(context.plan.donors)
-            )
-        if not (is_filled and worker.start_if_state_is(last)):
-            left.own = left.peers = Source()
-            worker.load(context.store, manifest, exchange.read, increments)
-        if first:
-            holding.after_load()
-            context.memory.left.release_all()
-        if (state := context.memory.state) and state.is_tight:
-            shared.will_use(state.spaces[self._rank])
-        checked = time.perf_counter() - context.began
-        sources = exchange.own + left.own, exchange.peers + left.peers, exchange.store
-        return Loading(
-            set_up, decoded, *sources, checked, *worker.kept_weights.bytes_kept_and_sent()
-        )
 
     def _save(self, worker: Worker, step: int, last: bool) -> None:
         """Starts a full save, after the last one has ended. Slow saves thus never pile up."""

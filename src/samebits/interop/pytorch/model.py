@@ -19,11 +19,7 @@ from samebits.graph.nodes import Field
 from samebits.graph.ops.base import require
 from samebits.interop.pytorch import router_biases, splits
 from samebits.interop.pytorch.buffers import with_buffers
-from samebits.interop.pytorch.calls import (
-    UNFORESEEN,
-    Call,
-    unforeseen,
-)
+from samebits.interop.pytorch.calls import UNFORESEEN, Call, unforeseen
 from samebits.interop.pytorch.freezing import ModuleParameter
 from samebits.interop.pytorch.installed_code import runs_users_code
 from samebits.interop.pytorch.module_weights import require_unchanged, weights_of

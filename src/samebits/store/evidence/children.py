@@ -15,18 +15,17 @@ from msgspec.structs import replace
 
 from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.store.backends.files import Store, open_store
-from samebits.store.evidence.ancestors import (
+from samebits.store.evidence.ancestors import is_in_the_same_store, unproven_origins
+from samebits.store.evidence.objections import (
     OBJECTIONS,
-    Histories,
     Noted,
     Objection,
     Origin,
-    is_in_the_same_store,
     origin_of,
     read_note,
     suspects_in,
-    unproven_origins,
 )
+from samebits.store.evidence.parent import Histories
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.log.entries import RunState
 from samebits.store.log.run_log import RunLog

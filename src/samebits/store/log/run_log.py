@@ -58,14 +58,9 @@ from samebits.store.log.records import (
     scan,
 )
 from samebits.store.log.steps import backwards_with_lost_rewinds, committed, logged_steps
-from samebits.store.restores.intents import (
-    Outcome,
-)
+from samebits.store.restores.intents import Outcome
 from samebits.store.restores.marks import is_pending
-from samebits.store.restores.missing_entries import (
-    missing_entries,
-    set_aside,
-)
+from samebits.store.restores.missing_entries import missing_entries, set_aside
 from samebits.store.restores.void_notes import (
     finish_intent_after,
     finish_intents,
