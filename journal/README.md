@@ -25,6 +25,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 
 - [What may be deleted](what-may-be-deleted.md)
 - [Finding a run's inputs](finding-inputs.md)
+- [A run's sources as a typed record, and three merges that were not made](typed-sources.md)
 - [Telling an edit from an upgrade](edit-or-upgrade.md)
 - [Watching what `forward` changes](watching-forward.md)
 - [Leads that nobody has followed](leads.md)

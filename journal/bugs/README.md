@@ -5,7 +5,7 @@ A script sorted the files by the words in their names, and else by their tests' 
 
 | Mechanism | Bugs |
 |---|--:|
-| [Wrong results: spot checks, rechecks and verdicts](#wrong-results-spot-checks-rechecks-and-verdicts) | 143 |
+| [Wrong results: spot checks, rechecks and verdicts](#wrong-results-spot-checks-rechecks-and-verdicts) | 144 |
 | [Exports and adapters](#exports-and-adapters) | 127 |
 | [Hosts, leaders and signals](#hosts-leaders-and-signals) | 82 |
 | [Imports from PyTorch](#imports-from-pytorch) | 72 |
@@ -47,6 +47,7 @@ A script sorted the files by the words in their names, and else by their tests' 
 ## Wrong results: spot checks, rechecks and verdicts
 
 - [A sound heir was barred for its predecessor's wrong update](sound_heir_barred_for_a_wrong_owner.md)
+- [Different sums for a step left the earlier steps standing](different_sums_left_earlier_steps_standing.md)
 - [`amend` at a change of leader blamed another release](amend_at_a_change_of_leader_blames_another_release.md)
 - [An amendment of the step after a void ended the search for wrong steps](amended_next_step_ends_the_search_for_wrong_steps.md)
 - [An amendment of weights alone could leave no targets](amended_weights_skip_the_search_for_targets.md)
