@@ -4,7 +4,6 @@ Nothing here blocks. Store calls run on threads and the ranks are the fork serve
 disk or a busy machine never holds up a heartbeat.
 """
 
-import math
 import os
 import platform
 import signal
@@ -26,6 +25,7 @@ from samebits.cluster.host.facts import terms_of
 from samebits.cluster.host.gate import Gate
 from samebits.cluster.host.notices import POLL_SECONDS, Notices, Preemption
 from samebits.cluster.host.planner import Planner
+from samebits.cluster.host.progress import MOVE_DELAY, Progress
 from samebits.cluster.host.rank import Stopping
 from samebits.cluster.host.secret import agree_on_secret
 from samebits.cluster.host.store_client import StoreClient
@@ -64,8 +64,6 @@ from samebits.transport.pipes import Pipe
 from samebits.trust.faults import hostname_of
 
 STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
-INTERRUPT_SECONDS = 4.0
-MOVE_DELAY = 1.0  # seconds in which the agent hears of a move of its ranks
 FAREWELL_SECONDS = 1.0
 LAST_SECONDS = 3.0  # before a cloud's deadline, when a host goes whatever it is doing
 MEMORY_SECONDS = 2.0  # between looks at the free memory
@@ -118,11 +116,7 @@ class Host:
         self._result: m.Outcome | m.Failure | None = None
         self._plan: GenerationPlan | None = None
         self._planner = Planner(launch.job, launch.store, self._settings, self._amendments)
-        self._stepped = 0
-        self._last_step = self._slowest_step = 0.0  # in seconds
-        self._stepping = False
-        self._activity, self._moved_at = m.Activity(), 0.0
-        self._rescued_until = 0.0  # Moves up to then may be those of a hung step's save.
+        self._progress = Progress()
         self._starting: StartRanks | None = None  # while the amended job is being opened
 
         ip, first = launch.address
@@ -308,8 +302,8 @@ class Host:
             case Send():
                 self._channel.send(action.address, action.envelope)
             case StartRanks():
-                self._plan, self._stepped = action.plan, action.plan.step
-                self._stepping = not action.plan.fleet  # A fleet's stop waits for no step.
+                self._plan = action.plan
+                self._progress.begin(action.plan)
                 self._starting = action
                 self._planner.starts.append(time.monotonic())
                 self._leave_if_denied()
@@ -319,13 +313,12 @@ class Host:
                 else:
                     self._start_ranks(action.plan, Change(self._launch.job.spec))
             case KillRanks():
-                self._stepping, self._starting = False, None
+                self._progress.is_stepping, self._starting = False, None
                 self._pipe.send(action)
             case Orders() if self._starting:
                 self._starting = msgspec.structs.replace(self._starting, orders=action)
             case Orders():
-                ended = min(self._rescued_until, time.monotonic() + MOVE_DELAY)
-                self._rescued_until = math.inf if action.rescue else ended
+                self._progress.on_orders(action)
                 self._pipe.send(action)
             case Table():
                 if not self._starting:  # It comes again with each heartbeat.
@@ -396,20 +389,14 @@ class Host:
 
     def _hear(self, report: object) -> None:
         if isinstance(report, Stopping):
-            self._stepping = False
+            self._progress.is_stepping = False
             return
-        if isinstance(report, m.Activity):
-            if report.moves != self._activity.moves:
-                self._moved_at = time.monotonic()
-            self._activity = report
-        if isinstance(report, m.Stepped):
-            self._stepped, self._last_step = report.record.step, report.record.seconds
-            self._slowest_step = max(self._slowest_step, self._last_step)
+        self._progress.on_report(report)
         self._events.append(report)
 
     def _replace_server(self, how: str) -> None:
         if self._plan:
-            lost = partial(forkserver.loss_of, self._plan.generation, self._stepped)
+            lost = partial(forkserver.loss_of, self._plan.generation, self._progress.step)
             self._events.append(lost("the fork server", self._server, how))
         if self._server.code not in (None, -signal.SIGKILL):
             raise SamebitsError(f"The fork server {how}.")
@@ -439,15 +426,13 @@ class Host:
     def _interrupt(self) -> None:
         """Like SIGTERM, but someone is waiting: ranks that get nothing done are given up."""
         self._terminate(interrupted=True)
-        patience = max(INTERRUPT_SECONDS, 10 * self._last_step, 3 * self._slowest_step)
+        patience = self._progress.patience()
         self._loop.later(patience, partial(self._lose_patience, patience))
 
     def _lose_patience(self, waited: float) -> None:
-        is_saving = self._activity.held_up or self._activity.upload_wait
-        has_moved = time.monotonic() - self._moved_at < waited - MOVE_DELAY
-        if is_saving or (has_moved and not self._moved_at < self._rescued_until < math.inf):
+        if self._progress.is_getting_on(waited):
             self._loop.later(MOVE_DELAY / 10, partial(self._lose_patience, waited))
-        elif self._stepping:
+        elif self._progress.is_stepping:
             self._tell(m.Notice(f"The step didn't end in {waited:.0f} s, so it is given up."))
             self._give_up()
 
