@@ -12,9 +12,10 @@ from pathlib import Path
 import msgspec
 
 from samebits.cluster.events import Event, Saved, Started
+from samebits.cluster.host.agent_setup import Launch
 from samebits.cluster.host.backlog import Backlog
 from samebits.cluster.host.notices import Notices
-from samebits.cluster.host.process import Broken, Launch, run_agent
+from samebits.cluster.host.process import Broken, run_agent
 from samebits.cluster.host.secret import read_secret_file
 from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.messages import Committed, Failure, Notice, Outcome, Voided

@@ -4,8 +4,6 @@ Nothing here blocks. Store calls run on threads and the ranks are the fork serve
 disk or a busy machine never holds up a heartbeat.
 """
 
-import os
-import platform
 import signal
 import socket
 import time
@@ -15,15 +13,13 @@ from functools import partial
 from typing import Any
 
 import msgspec
-import numpy as np
 
-import samebits
 from samebits.arithmetic.machine import ORACLE, instruction_sets
 from samebits.cluster.host import forkserver, writers
+from samebits.cluster.host.agent_setup import Launch, peer_of, setup_of
 from samebits.cluster.host.control_channel import ControlChannel
-from samebits.cluster.host.facts import terms_of
 from samebits.cluster.host.gate import Gate
-from samebits.cluster.host.notices import POLL_SECONDS, Notices, Preemption
+from samebits.cluster.host.notices import POLL_SECONDS, Preemption
 from samebits.cluster.host.planner import Planner
 from samebits.cluster.host.progress import MOVE_DELAY, Progress
 from samebits.cluster.host.rank import Stopping
@@ -39,53 +35,31 @@ from samebits.cluster.protocol.actions import (
     StartRanks,
     Terminate,
 )
-from samebits.cluster.protocol.agent import Agent, Setup
+from samebits.cluster.protocol.agent import Agent
 from samebits.cluster.protocol.context import STORE_PATIENCE
 from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.config import Settings
 from samebits.errors import Damaged, Refused, SamebitsError, Unavailable
 from samebits.fleet.messages import Table
 from samebits.graph.blocks import blocks_of
-from samebits.job import Job
 from samebits.job.amended import Change, held_out_record, needs_change
-from samebits.planning.costs import checkpoint_bytes
-from samebits.spec import Spec, differences
 from samebits.store import Store, probe
 from samebits.store.evidence.findings import FindingFile
-from samebits.store.log.entries import Amended, Checkpoint
+from samebits.store.log.entries import Amended
 from samebits.store.log.run_log import RunLog
-from samebits.system import local_disk, machine, pages, processes
+from samebits.system import machine, pages, processes
 from samebits.system.loop import Loop
 from samebits.system.processes import Child, ChildMonitor
 from samebits.training.feeders import BEAT_SECONDS, Served
-from samebits.transport.addresses import Address, address_of, listen
+from samebits.transport.addresses import Address, listen
 from samebits.transport.key_pairs import KeyPair
 from samebits.transport.pipes import Pipe
-from samebits.trust.faults import hostname_of
 
 STORE_CLIENT_PATIENCE = 2.0  # the protocol does its own retrying
 FAREWELL_SECONDS = 1.0
 LAST_SECONDS = 3.0  # before a cloud's deadline, when a host goes whatever it is doing
 MEMORY_SECONDS = 2.0  # between looks at the free memory
 MORE_MEMORY = 1.02  # times what a host has offered, from which it offers anew
-
-
-class Launch(msgspec.Struct, frozen=True):
-    """What the agents that start together have in common."""
-
-    job: Job
-    settings: Settings
-    store: Store
-    ranks_per_host: Sequence[int]
-    until: int | None
-    address: Address
-    secret: bytes | None
-    memory: int
-    joining: bool
-    named: frozenset[str] = frozenset()  # the keys of the settings that the user gave
-    inherits: bool = False  # whether the other settings are the last generation's
-    damaged: dict[Checkpoint, str] = {}
-    notices: Notices | None = None
 
 
 class Broken(msgspec.Struct, frozen=True):
@@ -194,48 +168,8 @@ class Host:
     def _begin(self, proofs: tuple[bytes, KeyPair]) -> None:
         launch, job = self._launch, self._launch.job
         self._secret, self._pair = proofs
-        alone = len(launch.ranks_per_host) == 1
-        me = Peer(
-            name=f"{socket.gethostname()}-{os.getpid()}-{os.urandom(2).hex()}",
-            address=str(address_of(self._listener)),
-            ports=tuple(address_of(port).port for port in self._ports),
-            cores=machine.core_count(),
-            memory=launch.memory,
-            machine=machine.processor(),
-            computer=machine.identity(),
-            diskless=not local_disk.exists(),
-            hostname=hostname_of(machine.name(), None if alone else self._index),
-            key=self._pair.public,
-            zone=machine.zone(),
-            has_feed=job.feeder is not None,
-            disk=local_disk.room(),
-        )
-        setup = Setup(
-            me=me,
-            spec=job.spec.encode(),
-            spec_hash=job.spec.hash,
-            steps=job.spec.train.steps,
-            until=launch.until,
-            settings=launch.settings,
-            expected=len(launch.ranks_per_host),
-            joining=launch.joining,
-            terms=terms_of(job, launch.settings, launch.named, launch.inherits),
-            store=launch.store.url,
-            damaged=launch.damaged,
-            full_bytes=checkpoint_bytes(job.spec) if job.spec.graph.integer_sums else 0,
-            fed=bool(job.spec.fed),
-            has_delay=bool(job.spec.train.delay),
-            has_held_out=job.held_out is not None or bool(job.held_out_sets),
-            remote=launch.store.backend.remote,
-            place=self._planner.place,
-            fleet_planner=self._planner,
-            differences=lambda a, b: differences(Spec.decode(a), Spec.decode(b)),
-            versions={
-                "samebits": samebits.__version__,
-                "python": platform.python_version(),
-                "numpy": np.__version__,
-            },
-        )
+        me = peer_of(launch, self._index, self._listener, self._ports, self._pair)
+        setup = setup_of(launch, me, self._planner)
         blocks = sum(map(len, blocks_of(job.spec.graph).values()))
         store = launch.store.with_patience(STORE_CLIENT_PATIENCE)
         self._store_client = StoreClient(

@@ -6,58 +6,31 @@ a host gets that host quarantined. One that stays with the work, whoever does it
 
 from collections import Counter
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass, field
-from operator import ne
 
 from msgspec import Struct
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.bisection import Bisection
 from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.failure_rules import (
+    RULES,
+    Case,
+    Rule,
+    lasting_failure,
+    may_be_a_wrong_increment,
+    way_of,
+)
 from samebits.cluster.protocol.lineups import lineups
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.quarantine import Quarantine
 from samebits.cluster.protocol.restarts import Restarts
 from samebits.cluster.protocol.wrong_hosts import doubt_among, in_doubt
-from samebits.errors import Diverged, NonFinite, Unavailable
+from samebits.errors import Unavailable
 from samebits.store.checkpoints.chains import built_on
 from samebits.store.checkpoints.spares import Spares, best_first
 from samebits.store.log.entries import Checkpoint, RunState
 
-
-class Rule(Struct, frozen=True):
-    """How to treat one way of failing.
-
-    A host is `allowed` so many such failures before it is quarantined. They are the job's once
-    there have been `tries`, and either every host has had one, or `groups` of them had no host in
-    common. Where no host can cause another's failure, each is `first_hand`, and any new witness
-    makes a group. The count starts again at each new step, or `until_saved` at each new checkpoint.
-    """
-
-    allowed: int
-    tries: int
-    groups: int = 3
-    until_saved: bool = False
-    first_hand: bool = False
-
-
-RULES = {
-    "error": Rule(allowed=1, tries=1),
-    "corrupt": Rule(allowed=0, tries=1),
-    "unavailable": Rule(allowed=0, tries=3, until_saved=True),  # It has been retried already.
-    "damaged": Rule(allowed=1, tries=2, groups=2, until_saved=True, first_hand=True),
-    "not finite": Rule(allowed=1, tries=2),
-    "crashed": Rule(allowed=1, tries=3),
-    "stuck": Rule(allowed=1, tries=3),
-    # SIGKILL is usually preemption, so only a long streak suggests the out-of-memory killer.
-    "killed": Rule(allowed=4, tries=20),
-}
-ERRORS = {
-    Diverged.exit_code: "corrupt",
-    NonFinite.exit_code: "not finite",
-    Unavailable.exit_code: "unavailable",
-}
 ABSENCES_ALLOWED = 2  # Pauses and cuts say nothing about the job, so they never count against it.
 # A host that the job can't spare ends alone once it has failed in every place, within these limits.
 FEWEST_PLACES, MOST_PLACES = 3, 8
@@ -77,21 +50,6 @@ class Verdict(Struct, frozen=True):
     step: int = 0
 
 
-@dataclass
-class _Case:
-    """The generations that have failed in one way since the job last got on."""
-
-    step: int
-    saved: int
-    first_text: str
-    first_places: tuple[str, ...]  # the hosts of the first, in order
-    tries: int = 0
-    groups: int = 0
-    witnesses: Counter[str] = field(default_factory=Counter)
-    bisection: Bisection | None = None
-    on_trial: set[str] = field(default_factory=set)  # left out only to see if that helps
-
-
 class FailurePolicy:
     """One leader's memory of failures. The next has only what is in the log, and so retries."""
 
@@ -103,7 +61,7 @@ class FailurePolicy:
         # None from each new damage until they have been listed.
         self.spares: Spares | None = None if self.damaged else Spares()
         self.missed_digest: Checkpoint | None = None  # in a fleet, which then checks every part
-        self._cases: dict[tuple[str, object], _Case] = {}
+        self._cases: dict[tuple[str, object], Case] = {}
         self._proven: set[str] = set()  # the hosts that made the last checkpoint
         self._link_ends: set[str] = set()
         self._cut_off: list[str] = []  # left out for their links, since the job last trained
@@ -232,10 +190,10 @@ class FailurePolicy:
     ) -> Verdict:
         """`troubles` are by host. The one under "" is the leader's, and points at no host."""
         host, trouble = min(troubles.items(), key=lambda item: (item[1].order, item[1].step))
-        way, failure = _way(trouble), trouble.failure
+        way, failure = way_of(trouble), trouble.failure
         text = summary(failure.text)
         cause = f"on host {host}, {text}" if len(plan.hosts) > 1 and host else text
-        alike = sorted(name for name, t in troubles.items() if name and _way(t) == way)
+        alike = sorted(name for name, t in troubles.items() if name and way_of(t) == way)
         if trouble.kind == "link":
             if state.position > plan.step:
                 self._cut_off, self._cut_at = [], None
@@ -251,7 +209,7 @@ class FailurePolicy:
             text = f"{self._unsaved} generations failed without a save. The last time, {cause}."
             return Verdict(end=m.Failure(text, Unavailable.exit_code))
         case = self._case(trouble, plan, state)
-        if _may_be_a_wrong_increment(case, plan, trouble):
+        if may_be_a_wrong_increment(case, plan, trouble):
             if case.tries > 1:
                 return self._on_confirmed(case, plan, trouble, text, state)
             self.move_round()
@@ -273,7 +231,7 @@ class FailurePolicy:
         """Whether the ranks came to a new step with no feed's function. No host is to blame."""
         is_new = state.step <= trouble.step < plan.until
         has_no_caller = self._context.setup.fed and not plan.caller
-        return has_no_caller and is_new and _way(trouble)[0] == "unavailable"
+        return has_no_caller and is_new and way_of(trouble)[0] == "unavailable"
 
     def _has_an_untried_script(self, plan: GenerationPlan) -> bool:
         """Whether a host with the feed's function has come since this plan was made."""
@@ -282,22 +240,22 @@ class FailurePolicy:
         new = (x for x in hosts if x.name not in planned and x.name not in self.quarantine)
         return any(host.has_feed for host in new)
 
-    def _case(self, trouble: m.Trouble, plan: GenerationPlan, state: RunState) -> _Case:
+    def _case(self, trouble: m.Trouble, plan: GenerationPlan, state: RunState) -> Case:
         self._cases = {
             key: case
             for key, case in self._cases.items()
             if case.step == state.step or RULES[key[0]].until_saved
             if case.saved == state.saved or key[0] != "stuck"  # A long redo can have several hangs.
         }
-        way, code = _way(trouble)
+        way, code = way_of(trouble)
         # Memory runs out at the same step each time, and preemption strikes at any.
         detail = {"damaged": plan.checkpoint, "killed": trouble.step}.get(way, code)
-        new = _Case(state.step, state.saved, trouble.failure.text, tuple(plan.workers))
+        new = Case(state.step, state.saved, trouble.failure.text, tuple(plan.workers))
         case = self._cases.setdefault((way, detail), new)
         case.tries += 1
         return case
 
-    def _confirms(self, case: _Case, plan: GenerationPlan, names: list[str], rule: Rule) -> bool:
+    def _confirms(self, case: Case, plan: GenerationPlan, names: list[str], rule: Rule) -> bool:
         new = [name not in case.witnesses for name in names]
         if any(new) if rule.first_hand else all(new):
             case.groups += 1
@@ -310,7 +268,7 @@ class FailurePolicy:
         agreed = case.witnesses.keys() >= hosts or (case.groups >= rule.groups and trusted)
         return agreed and case.tries >= rule.tries
 
-    def _is_trusted(self, case: _Case, rule: Rule, proven: set[str]) -> bool:
+    def _is_trusted(self, case: Case, rule: Rule, proven: set[str]) -> bool:
         """Newcomers can't outvote older hosts, even if some have helped with a checkpoint."""
         witnesses = proven & case.witnesses.keys()
         if not proven or len(witnesses) > rule.groups or (witnesses and rule.first_hand):
@@ -319,7 +277,7 @@ class FailurePolicy:
         since = {name: members[name].pong.first_generation for name in proven & members.keys()}
         return any(since.get(name, 0) <= min(since.values(), default=0) for name in witnesses)
 
-    def _has_spread(self, case: _Case, names: list[str], way: tuple[str, int]) -> bool:
+    def _has_spread(self, case: Case, names: list[str], way: tuple[str, int]) -> bool:
         """Whether hosts that the job can't spare keep failing, and so do others when they move.
 
         If neighbours' work is bad, no two generations fail on wholly different hosts.
@@ -331,10 +289,10 @@ class FailurePolicy:
         return len(case.witnesses) >= rule.groups and min(case.witnesses.values()) < tries
 
     def _on_confirmed(
-        self, case: _Case, plan: GenerationPlan, trouble: m.Trouble, cause: str, state: RunState
+        self, case: Case, plan: GenerationPlan, trouble: m.Trouble, cause: str, state: RunState
     ) -> Verdict:
         if trouble.kind != "damaged" or plan.checkpoint is None:
-            failure = _lasting(trouble, case.tries, state.step, cause)
+            failure = lasting_failure(trouble, case.tries, state.step, cause)
             return Verdict(end=failure, step=trouble.step + 1)
         part = next((each for each in plan.chain if each.step > trouble.step), plan.checkpoint)
         text = trouble.failure.text
@@ -343,16 +301,16 @@ class FailurePolicy:
         return Verdict(f"the checkpoint of step {part.step} is damaged: {text}")
 
     def _contain(
-        self, case: _Case, plan: GenerationPlan, troubles: dict[str, m.Trouble], cause: str
+        self, case: Case, plan: GenerationPlan, troubles: dict[str, m.Trouble], cause: str
     ) -> Verdict:
         """For all that is known, the failure is these hosts' own."""
         first = next(iter(troubles.values()))
-        way, text = _way(first)[0], first.failure.text
+        way, text = way_of(first)[0], first.failure.text
         rule = RULES[way]
         # One that was used though in quarantine can't be left out. It makes way for a replacement.
         places = min(max(len(plan.workers), FEWEST_PLACES), MOST_PLACES)
         dismissed = {
-            name: _lasting(trouble, case.witnesses[name], case.step, trouble.failure.text)
+            name: lasting_failure(trouble, case.witnesses[name], case.step, trouble.failure.text)
             for name, trouble in troubles.items()
             if name in self.quarantine and case.witnesses[name] >= max(rule.tries, places)
         }
@@ -367,13 +325,15 @@ class FailurePolicy:
         return Verdict(cause + self.leave_out(sorted(out), text, self._cost(first)))
 
     def _judge_shared(
-        self, case: _Case, plan: GenerationPlan, trouble: m.Trouble, state: RunState
+        self, case: Case, plan: GenerationPlan, trouble: m.Trouble, state: RunState
     ) -> Verdict:
         """A hang or a bad total shows on every host. Its source is found by leaving some out."""
         text, is_hang = summary(trouble.failure.text), trouble.kind == "stuck"
         members, first_name = self._membership.members, self._membership.first_name
         fewest = self._context.setup.settings.cluster.min_hosts
-        case.bisection = case.bisection or Bisection(fewest, RULES[_way(trouble)[0]].tries, is_hang)
+        case.bisection = case.bisection or Bisection(
+            fewest, RULES[way_of(trouble)[0]].tries, is_hang
+        )
         trial = case.bisection.next_trial(
             set(map(first_name, plan.workers)),
             list(map(first_name, self._newcomers(plan))),
@@ -427,33 +387,3 @@ class FailurePolicy:
 def summary(text: str) -> str:
     """One line for a failure. That of a traceback is its last."""
     return text.rstrip().rpartition("\n")[2].removesuffix(".")
-
-
-def _way(trouble: m.Trouble) -> tuple[str, int]:
-    """What two failures have in common if they are the same: a key of `RULES`, and a code."""
-    code = trouble.failure.exit_code
-    return ERRORS.get(code, "error") if trouble.kind == "error" else trouble.kind, code
-
-
-def _may_be_a_wrong_increment(case: _Case, plan: GenerationPlan, trouble: m.Trouble) -> bool:
-    """Whether an increment missed its digest, for the first time or just as it did then.
-
-    A bad core errs on other rows in another place. So if the hosts get the same digest again with
-    each in another place, the error was made when the step was trained.
-    """
-    part = next((each for each in plan.chain if each.step > trouble.step), None)
-    if not (trouble.shared and part and part.is_increment and len(plan.workers) > 1):
-        return False
-    have_moved = all(map(ne, case.first_places, plan.workers))
-    have_stayed = set(case.first_places) <= set(plan.workers)
-    is_repeated = have_moved and have_stayed and trouble.failure.text == case.first_text
-    return case.tries == 1 or is_repeated
-
-
-def _lasting(trouble: m.Trouble, tries: int, step: int, cause: str) -> m.Failure:
-    if trouble.kind in ("error", "damaged"):
-        return trouble.failure
-    return m.Failure(
-        f"{tries} generations failed in the same way without getting past step {step}, so another"
-        f" would too. The last time, {cause}."
-    )
