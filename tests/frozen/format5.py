@@ -22,7 +22,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import samebits
-from samebits.cluster.protocol import search, self_tests
+from samebits.cluster.protocol import new_evidence, rulings, self_tests
 from samebits.cluster.protocol.juries import Jury, Turns
 from samebits.reference.trainer import Reference
 from samebits.store.log.entries import Generation, Retired
@@ -67,7 +67,7 @@ if __name__ == "__main__":
     samebits.rewind("rewound", 4)
     samebits.recover(shutil.copytree("rewound", "taken_back"), 6)
     log = RunLog.open("rewound")
-    log.append(search.not_finite_try(log.state, 5, "Not finite.", ["a"]))
+    log.append(new_evidence.not_finite_try(log.state, 5, "Not finite.", ["a"]))
     samebits.amend("rewound", {"optimizer.lr": 0.02})
 
     samebits.amend("amended", {"checkpoint.keep": 5})
@@ -82,7 +82,7 @@ if __name__ == "__main__":
     samebits.rewind(shutil.copytree("disputed", "readmitted"), 4)
     log, redo = begin("disputed", "c"), Dispute(5, "", (("host", "c"),))
     agreed = Agreement(5, 5, 5, compared=5)
-    log.append(search.judge(log.state, agreed, redo, Jury("abcde"), Turns()).entry)
+    log.append(rulings.judge(log.state, agreed, redo, Jury("abcde"), Turns()).entry)
 
     samebits.readmit("readmitted", ["a"])
     train("readmitted", "a", 6)

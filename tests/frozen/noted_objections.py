@@ -9,7 +9,7 @@ import shutil
 from pathlib import Path
 
 import samebits
-from samebits.cluster.protocol.search import with_parties
+from samebits.cluster.protocol.rulings import with_parties
 from samebits.store.evidence.children import Notes
 from samebits.store.log.entries import Retired
 from samebits.store.log.run_log import RunLog

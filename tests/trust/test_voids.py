@@ -14,7 +14,7 @@ from samebits.cluster.events import Notice, Saved
 from samebits.cluster.host.launch import News
 from samebits.cluster.protocol.juries import Turns
 from samebits.cluster.protocol.messages import Finding, Outcome
-from samebits.cluster.protocol.search import judge
+from samebits.cluster.protocol.rulings import judge
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.hashed import encode_hashed

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from samebits.api.training import OnEvent
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
-from samebits.cluster.protocol import search, self_tests, wrong_hosts
+from samebits.cluster.protocol import new_evidence, rulings, search, self_tests, wrong_hosts
 from samebits.cluster.protocol.juries import Turns, juries_for_steps, machines_in
 from samebits.cluster.protocol.terms import (
     amended_settings,
@@ -212,14 +212,14 @@ class ReferenceGeneration:
             for event in [*self._commit(), self._save(unsaved)] if unsaved else ():
                 tell(event)
         except Refused as error:
-            if entry := search.changed_rows(self._log.state, [str(error)]):
+            if entry := new_evidence.changed_rows(self._log.state, [str(error)]):
                 self._append(entry)
             raise
         except NonFinite as error:  # The steps just before it are the ones that will be looked at.
             self._commit()
             if (step := reference.steps + 1) in logged and logged[step].digest != NO_DIGEST:
-                self._judge(None, step, search.not_finite(step), tell)
-            entry = search.not_finite_try(self._log.state, step, str(error), [_hostname()])
+                self._judge(None, step, rulings.not_finite(step), tell)
+            entry = new_evidence.not_finite_try(self._log.state, step, str(error), [_hostname()])
             if entry and not reference.spec.fed:
                 self._append(entry)
             self._append(Ended(self._number, "failed", str(error), error.exit_code))
@@ -232,7 +232,7 @@ class ReferenceGeneration:
         host = Host(socket.gethostname(), 1, machine=kernels.instruction_set())
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
-        if evidence := search.evidence_in_the_ending(self._log.state):
+        if evidence := new_evidence.evidence_in_the_ending(self._log.state):
             self._append(evidence)
         state = self._log.state
         _require_trusted(state)
@@ -310,7 +310,7 @@ class ReferenceGeneration:
             try:
                 difference = comparison.add(record := trial.step())
             except NonFinite:
-                difference = search.not_finite(step)
+                difference = rulings.not_finite(step)
             if difference or step == recheck.last:
                 self._judge(comparison.agreement, step, difference, tell)
             elif stop.asked or time.monotonic() >= save_at:
@@ -327,7 +327,7 @@ class ReferenceGeneration:
         redo = Dispute(step, difference or "", places)
         jury, turns = machines_in([_hostname()]), Turns()
         turns.note(step, jury)
-        entry, failure, differed = search.judge(self._log.state, agreed, redo, jury, turns)
+        entry, failure, differed = rulings.judge(self._log.state, agreed, redo, jury, turns)
         self._append(entry)
         if finding := wrong_hosts.confirmed_difference(self._log.state):
             self._append(void := wrong_hosts.void_for_finding(finding, self._log.state))

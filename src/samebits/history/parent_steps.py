@@ -15,7 +15,7 @@ from samebits.audit.inputs import Mismatch
 from samebits.audit.recomputing import Recomputer
 from samebits.audit.stretches import Stretch, history_with, stretches_of
 from samebits.cluster.events import Notice
-from samebits.cluster.protocol.search import with_parties
+from samebits.cluster.protocol.rulings import with_parties
 from samebits.compat.old_names import require_the_suspected_name
 from samebits.data import Dataset
 from samebits.errors import Damaged, Refused, SamebitsError

@@ -2,7 +2,7 @@
 
 import pytest
 
-from samebits.cluster.protocol.search import with_parties
+from samebits.cluster.protocol.rulings import with_parties
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.config import Checkpoints, Cluster
 from samebits.data.arrays import ONLY_SAMPLED

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from samebits.cluster.protocol import search, wrong_hosts
+from samebits.cluster.protocol import rulings, search, wrong_hosts
 from samebits.cluster.protocol.messages import Finding
 from samebits.config import Checkpoints
 from samebits.store.log.run_log import RunLog
@@ -42,7 +42,7 @@ def count_hosts_for_machines(patch):
 
 
 def take_any_hosts_for_witnesses(patch):
-    patch(search, "_is_confirmed", lambda state, redo: True)
+    patch(rulings, "_is_confirmed", lambda state, redo: True)
 
 
 def suspect_no_machine(patch):

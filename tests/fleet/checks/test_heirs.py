@@ -5,7 +5,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol import search
+from samebits.cluster.protocol import new_evidence, rulings
 from samebits.cluster.protocol.juries import wrong_results_of
 from samebits.cluster.protocol.plans import Peer
 from samebits.results.record import StepRecord
@@ -24,12 +24,12 @@ def after_a_missed_hash():
     state = state_after(state, Steps(1, records))
     trouble = m.Trouble(1, "error", m.Failure("", 4), 3, missed_hash=True)
     pong = SimpleNamespace(host=Peer("heir", "", (), hostname="heir"), trouble=trouble)
-    return state_after(state, search.missed_hash(state, [pong]))
+    return state_after(state, new_evidence.missed_hash(state, [pong]))
 
 
 def test_an_heir_that_showed_the_log_to_be_wrong_is_doubted_no_more_than_other_authors():
     state = after_a_missed_hash()
-    redo = search.with_parties(Dispute(3, "another digest", (("other", "other"),)), state)
+    redo = rulings.with_parties(Dispute(3, "another digest", (("other", "other"),)), state)
     state = state_after(state, Redone(disputed=replace(redo, confirmed=True)))
     assert wrong_results_of(state) == dict.fromkeys(MACHINES, 1)
     assert not any(doubt.alone for doubt in state.rechecks.doubts)

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 
 from samebits.cluster.protocol.commit_tracker import RUN_AHEAD, CommitTracker
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
-from samebits.cluster.protocol.search import Comparison, Recheck, Ruling
+from samebits.cluster.protocol.rulings import Ruling
+from samebits.cluster.protocol.search import Comparison, Recheck
 from samebits.cluster.protocol.tracker import History
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Round

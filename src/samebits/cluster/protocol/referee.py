@@ -7,7 +7,14 @@ from msgspec.structs import replace
 
 from samebits.arithmetic.machine import ORACLE
 from samebits.cluster.protocol import messages as m
-from samebits.cluster.protocol import requests, search, self_tests, wrong_hosts
+from samebits.cluster.protocol import (
+    new_evidence,
+    requests,
+    rulings,
+    search,
+    self_tests,
+    wrong_hosts,
+)
 from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.ending import Ending
@@ -84,11 +91,11 @@ class Referee:
         elif bar := wrong_hosts.singled_out(self._hosts, needed, state):
             self._halt()
             self._log.propose(bar, self._on_void, afresh=lambda: None)
-        elif missed := search.missed_hash(state, pongs):
+        elif missed := new_evidence.missed_hash(state, pongs):
             self._halt()
-            self._act_on(search.Ruling(missed))
+            self._act_on(rulings.Ruling(missed))
         elif (
-            entry := search.evidence_in_the_ending(state)
+            entry := new_evidence.evidence_in_the_ending(state)
             or self._not_finite_try(tracker)
             or self._changed_rows(tracker)
         ):
@@ -218,7 +225,7 @@ class Referee:
                 # If the ranks were cut short, the spot checks may yet name a host.
                 if ruling.failure and not (tracker.stopped or end):
                     self.turns.heard.clear()
-                    ruling = search.Ruling(ruling.entry)
+                    ruling = rulings.Ruling(ruling.entry)
                 self._act_on(ruling)
                 return True
             if end and code == Refused.exit_code and tracker.recheck.may_lack_its_data(state):
@@ -228,9 +235,9 @@ class Referee:
             self._act_on(self._judge(plan, None, tracker.whole_step + 1, tracker.difference))
         elif step := self._not_finite_redo(tracker, verdict):
             self._policy.quarantine.acquit(plan.workers)  # Juries find which of them it was.
-            self._act_on(self._judge(plan, None, step, search.not_finite(step)))
+            self._act_on(self._judge(plan, None, step, rulings.not_finite(step)))
         elif dispute := self._leaf_with_two_results(tracker):
-            self._act_on(search.Ruling(Redone(disputed=dispute)))
+            self._act_on(rulings.Ruling(Redone(disputed=dispute)))
         else:
             return False
         return True
@@ -268,12 +275,12 @@ class Referee:
         for trouble in self._troubles_in(tracker):
             step, failure = trouble.step + 1, trouble.failure
             if failure.exit_code == NonFinite.exit_code and not self._was_finite(tracker, step):
-                return search.not_finite_try(state, step, failure.text, state.current.workers)
+                return new_evidence.not_finite_try(state, step, failure.text, state.current.workers)
         return None
 
     def _changed_rows(self, tracker: Tracker | None) -> Unproven | None:
         troubles = self._troubles_in(tracker) if tracker else ()
-        return search.changed_rows(self._log.state, [each.failure.text for each in troubles])
+        return new_evidence.changed_rows(self._log.state, [each.failure.text for each in troubles])
 
     def _was_finite(self, tracker: Tracker, step: int) -> bool:
         """Whether the step is committed, or has a rewound result to repeat."""
@@ -290,22 +297,22 @@ class Referee:
 
     def _judge(
         self, plan: GenerationPlan, agreed: Agreement | None, step: int, difference: str | None
-    ) -> search.Ruling:
+    ) -> rulings.Ruling:
         jury = machines_in(x.hostname for x in plan.hosts if x.name not in plan.sitting_out)
         if difference or disputed_step(self._log.state):
             self.turns.note(step, jury)
         present = machines_in(host.hostname for host in (*self._hosts, *plan.hosts))
         redo = _redo_by(plan, step, difference)
-        return search.judge(self._log.state, agreed, redo, present, self.turns)
+        return rulings.judge(self._log.state, agreed, redo, present, self.turns)
 
-    def _act_on(self, ruling: search.Ruling) -> None:
+    def _act_on(self, ruling: rulings.Ruling) -> None:
         self._log.append(ruling.entry, partial(self._on_ruling, ruling))
 
-    def _on_ruling(self, ruling: search.Ruling) -> None:
+    def _on_ruling(self, ruling: rulings.Ruling) -> None:
         if ruling.failure:
             self._ending.fail(ruling.failure, ruling.differed)
             return
-        self._membership.tell_all(m.Notice(search.describe(ruling.entry, self._log.state)))
+        self._membership.tell_all(m.Notice(rulings.describe(ruling.entry, self._log.state)))
         if not disputed_step(self._log.state):
             self.turns.heard.clear()
 
