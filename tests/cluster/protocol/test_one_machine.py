@@ -7,9 +7,9 @@ from samebits.cluster.protocol import gatherer
 from samebits.cluster.protocol.placement import Placement
 from samebits.cluster.protocol.plans import Peer
 from samebits.cluster.protocol.quarantine import Quarantine
+from samebits.compat.old_states import as_older_releases
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged
-from samebits.store.log.records import _as_older_releases
 from samebits.store.log.rules import fold
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Passed
@@ -126,7 +126,7 @@ def test_steps_on_cores_that_no_entry_names_are_not_cleared_by_later_sweeps(monk
 def test_nor_are_the_last_steps_of_release_2(machine, monkeypatch):
     world = killed_under_release_3(monkeypatch)
     state, host = RunLog(world.store).state, world.hosts[0]
-    state = next(_as_older_releases(state))
+    state = next(as_older_releases(state))
     hosts = (peer(world, host.address if machine == "same" else "other"),)
     placed = Placement(hosts, {}, (1,))
     setup = host.agent._context.setup
