@@ -400,3 +400,16 @@ def test_a_host_that_misses_a_takeover_keeps_its_processes():
     assert late.name not in {x.name for x in world.promises.generations[-1].hosts if x.address}
     assert late.name in world.promises.at_work and late.ranks.toy.owned
     assert fleets(world) == [1, 1] and not restarted(world)
+
+
+def test_a_machine_whose_hosts_are_killed_in_their_notices_is_not_left_out():
+    world = training(3, notice=60.0)
+    host = an_owner(world)
+    for _ in range(4):
+        host.terminate()
+        world.run(2)
+        host.kill()
+        world.run(1)
+        host = Host(world, joining=True, address=host.address)
+        go_on(world, 6)
+    assert host.name in world.promises.at_work

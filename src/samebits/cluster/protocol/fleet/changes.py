@@ -46,6 +46,7 @@ class Changes:
         self.last_loss = ""
         self.lacks_joiners = False  # whether the job needs a host that it can't take in
         self._own_host_is_unfit = False
+        self._leavers: set[str] = set()  # at work. To be killed is no fault of their machines'.
         self._troubled_at = 0.0
         self._joiners: set[str] = set()  # that are new to the job, until they have begun
         if len(new := self._newcomers(members.working)) < len(members.working):
@@ -80,6 +81,7 @@ class Changes:
             hosts.append(
                 FleetHost(fleet.Member(name, address, peer.key, peer.hostname), cores, leaves_at)
             )
+        self._leavers = {host.member.name for host in hosts if host.is_leaving}
         self._tracker.table.set_members(hosts, self._context.now)
         self._tracker.workers = list(self._members.working)
 
@@ -101,7 +103,9 @@ class Changes:
             cause = ", ".join(islice(away.values(), 3)) + more
             if 2 * len(away) <= len(members.working):  # or the trouble is likely the leader's
                 reason = "it lost touch with the leader again and again"
-                cause += self._policy.on_absence(list(away), reason)
+                cause += self._policy.on_absence(
+                    [x for x in away if x not in self._leavers], reason
+                )
             self._drop(away, cause)
 
     def has_heard_enough(self) -> bool:
