@@ -124,7 +124,7 @@ In no storm did a step differ from the reference, except a wrong machine's, and 
 4. **A machine that adds wrongly fails its own check before any spot check sees it,** and that counted as no evidence. Its earlier steps are now rechecked.
    Still open: it is never barred, so it comes back after each quarantine and stops every host for another recheck.
 5. **Uploads that arrive after their increment was deleted stay for good.** The sweep takes a folder that has come back for a restore under way. Pauses and cuts cause it on a directory too. Open.
-6. **A host process grew by 7 kB a step.** `tracemalloc` put 2 to 3 kB a step of a smaller job in the outbox, which keeps two emptied dicts for each step. Open.
+6. **A host process grew by 7 kB a step.** `tracemalloc` put 2 to 3 kB a step of a smaller job in the outbox, which kept two emptied dicts for each step. That is fixed, and the long run has yet to be repeated.
    Agents grew by 1 to 2 MB in 1,100 steps, ranks by 1 MB, and open files not at all. Two host processes went from 38 or 39 threads to 52, and whether that stops wasn't shown.
 7. **The time kept trusts hosts' dates.** With clocks days apart, `status` counted 225,000 s of waiting in a run of 330 s, and more kept time than had passed.
    The gap between two leaders is the difference of their dates. No step is affected. Open, with no test but the storm, since the log has no other clock to compare with.

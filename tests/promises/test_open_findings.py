@@ -14,7 +14,6 @@ from tests.fleet.host.test_outbox import Scene
 still_open = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
-@still_open
 def test_an_outbox_keeps_nothing_of_committed_steps():
     def take_steps(steps):
         for step in steps:
