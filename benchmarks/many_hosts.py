@@ -98,15 +98,18 @@ class Watch:
     def __init__(self, url: str, launcher: int, counts: Callable[[], Counter[str]]) -> None:
         self._url, self._launcher, self._counts = url, launcher, counts
         self.log: RunLog
+        self._reported = 0  # the step that was committed by the end of the last report
         self._last = time.monotonic(), Counter[int](), counts()
 
     def wait_for_step(self, step: int, what: str) -> None:
-        deadline = time.monotonic() + PATIENCE
+        """If quick steps have got ahead, it waits for one more."""
+        deadline, step = time.monotonic() + PATIENCE, max(step, self._reported + 1)
         while not Path(self._url, "log").exists() or self._saved() < step:
             if time.monotonic() > deadline or os.waitpid(self._launcher, os.WNOHANG)[0]:
                 raise SystemExit(f"The fleet never got to step {step}.")
             time.sleep(0.5)
         self.report(what)
+        self._reported = self._saved()
 
     def _saved(self) -> int:
         self.log = getattr(self, "log", None) or RunLog(open_store(self._url))

@@ -69,7 +69,7 @@ A whole 9B host's process used 201 core-seconds during one backward pass, beside
 | Ranks hash what they read | Three more passes over the weights for every job. |
 | **Chosen:** ranks count their calls' reads, and the host hashes what was read | It is exact, since the counts come from each call's views. |
 
-A count is odd during a call, so a read that is under way is hashed at each check. A leaf's first and last checks still hash everything. That should be about five copies a leaf (W).
+A count is odd during a call, so a read that is under way is hashed at each check. A leaf's first and last checks still hash everything. The 9B host process then used 49 core-seconds in the last 179 s of a backward pass of Qwen3.5, where it had used 182 to 201 (M).
 A test spoils every parameter outside the calls that are counted for it, and still gets the reference's sums.
 
 A test also found that two large frames in a row made the outbox give up frames before the disk had been asked. A small outbox now writes from its first frame on.
