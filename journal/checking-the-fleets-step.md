@@ -111,6 +111,11 @@ The step changed meanwhile, so each group of storms names its commit. From seed 
 | 4 | directory | a wrong machine: 4 voids, of 9 wrong steps | 23 | 94 | |
 | 41 | directory | experts, unequal hosts; second faults, all but one, a killed `restore`, racks, a full store | 20 | 77 | finding 5 |
 | 42 | MinIO | wrong clocks; the leader, notices, amendments, an outage | 15 | 108 | finding 7 |
+| | | **At 5c40f907** | | | |
+| 43 | directory | unequal, lean hosts; second faults, the leader, half by notice and by kills | 11 | 90 | |
+| 44 | MinIO | LoRA; a fault in a hand-over, damaged frozen weights | 9 | 28 | |
+| | | **At 64e6df11** | | | |
+| 45 | directory | lean hosts; the leader, a fault in a rebuild | 8 | 55 | |
 
 In no storm did a step differ from the reference, except a wrong machine's, and those were voided.
 
@@ -137,7 +142,7 @@ A command that is killed at its first write to a bucket leaves an empty, hidden 
 - They all passed while the real 2B fleet livelocked on slow owners. A small job rebuilds in milliseconds. `dear_updates` and `slow_store` came from that, and were not shown to reproduce it.
 - A rename broke the traps, and three storms ran without some of their conditions. Each record said so, but only at its end. `test_planting.py` now says it in two seconds.
 - The check was wrong in three ways: it didn't know that `restore` brings retired checkpoints back, that a wrong increment can fail a load before its void, or that a host can join during a redo.
-- The long run gave up in its ninth turn. Its guests all had one machine, which had died so often that it was left out for 256 s. Each guest now has a machine of its own, and that form hasn't been run.
+- The long run gave up in its ninth turn. Its guests all had one machine, which had died so often that it was left out for 256 s. Each guest now has a machine of its own, and that form has run for only two short turns.
   Its first limit of 16 MB passed the leak, which showed only in the figures. The limit is now 3 MB.
 
 ### Changed tests
@@ -159,5 +164,6 @@ A command that is killed at its first write to a bucket leaves an empty, hidden 
 
 - A kill by a cgroup's limit. The only cgroup to put a child in was the test machine's own supervisor's, and was left alone. `limit_memory` makes allocations fail instead, and other rounds kill single processes.
 - More than ten hosts, more than 1,500 steps, and shards of a real size.
+- A flip in a working copy in the midst of a leaf, since hosts hash only the weights that were read.
 - A `vouch` that succeeds under faults. Only its refusal was tried.
 - Cuts between hosts together with cuts to the bucket, since a bucket's hosts share one network namespace.
