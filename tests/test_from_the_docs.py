@@ -39,8 +39,8 @@ WIDE = UNTIED.replace("seq = 5", "seq = 17").replace("dim = 24", "dim = 32").rep
 LONG = UNTIED.replace("seq = 5", "seq = 135").replace("1401", "61")
 LONG = LONG.replace("batch = 6", "batch = 2").replace("heads = 4", "heads = 1")
 INTEGER = UNTIED.replace("seed = 9", 'seed = 9, gradients = "integer"')
-LATE = TIED.replace("[train]", '[train]\ngradients = "integer"\ndelay = 1')
-LATE = LATE.replace("[optimizer]", '[optimizer]\nkind = "muon"')
+LATE_ADAMW = TIED.replace("[train]", '[train]\ngradients = "integer"\ndelay = 1')
+LATE = LATE_ADAMW.replace("[optimizer]", '[optimizer]\nkind = "muon"')
 # An expert gets about 30 routes in a leaf, so in int8 only some weights' gradients are quantized.
 EXPERTS = (
     WIDE.replace("seq = 17", "seq = 20").replace("batch = 6", "batch = 4").replace("601", "61")
@@ -49,7 +49,7 @@ EXPERTS += "experts = { count = 4, choices = 3, ffn = 34, shared_ffn = 6, balanc
 BIASED = (
     LATE + "[model.experts]\ncount = 6\nchoices = 2\nffn = 5\nnormalize = false\nbias_rate = 0.01"
 )
-NAMES = {EXPERTS: "experts", BIASED: "biased"}
+NAMES = {EXPERTS: "experts", BIASED: "biased", LATE_ADAMW: "late adamw"}
 NAMES |= {TIED: "tied", UNTIED: "untied", WIDE: "wide", INTEGER: "integer", LATE: "late"}
 
 
@@ -62,6 +62,7 @@ NAMES |= {TIED: "tied", UNTIED: "untied", WIDE: "wide", INTEGER: "integer", LATE
         pytest.param(LONG, "int8-full", id="two bands"),
         (EXPERTS, "fp32"),
         (BIASED, "bf16"),
+        (LATE_ADAMW, "bf16"),
     ],
     ids=lambda x: NAMES.get(x, x),
 )

@@ -35,6 +35,11 @@ def test_a_killed_host(run, copies):
     outlives(run, survivors, before)
 
 
+def test_heirs_go_forward_through_adamw(run):
+    run.overrides += ("optimizer.kind=adamw",)
+    test_a_killed_host(run, 2)
+
+
 def test_a_notice(run, copies):
     *survivors, leaver = run.begin(3)
     before = processes_of(*survivors)
