@@ -185,6 +185,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Streaming a leaf, and fitting 9B on one host](fleet-leaves.md)
 - [A fleet's disks: saved totals, and disks that fail](fleet-disk.md)
 - [A fleet of 256 hosts](fleet-of-256.md)
+- [One whole host of the 9B job within its memory](fleet-memory.md)
 - [A host needs only the run and its data](a-host-needs-only-the-run.md)
 - [Stored verdicts, and juries](stored-verdicts.md)
 

@@ -1,6 +1,6 @@
 # Streaming a leaf, and fitting 9B on one host
 
-Times are from four cores of a shared Xeon with AMX, where equal runs differ by a fifth or more. `benchmarks/one_leaf.py` repeats the whole leaves. No bit changed.
+Times are from four cores of a shared Xeon with AMX, where equal runs differ by a fifth or more. The whole leaves were `benchmarks/one_leaf.py`'s, which `benchmarks.one_host` has replaced. No bit changed.
 
 ## The problem
 

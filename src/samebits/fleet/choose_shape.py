@@ -45,8 +45,8 @@ class Memory(NamedTuple):
     streaming: int  # the ranks' rounded terms, and their codes on the way to the spool
     attention: int  # its spooled results
     owner: int  # states and totals
-    update: int  # scratch for the largest shard's
-    transfers: int  # frames and weights on their way here
+    update: int  # scratch for the largest shard's, or after a commit for the weights that arrive
+    transfers: int  # frames that have yet to be added
     spool: int
     processes: int
 
@@ -122,6 +122,9 @@ def _leaner(
 
 def _recomputing_less(shape: Shape, room: Callable[[Shape], int]) -> Shape:
     """Past the level that keeps attention's results, to spool them takes less memory."""
+    if shape.recompute > ALL_BLOCKS:
+        less = replace(shape, recompute=shape.recompute - 1 / 16)
+        return less if room(less) >= 0 else shape
     less = replace(shape, recompute=Level.ATTENTION_OPERANDS / Level.ATTENTION, attention_bytes=0)
     if shape.recompute != ALL_BLOCKS or room(less) < 0:
         return shape
@@ -196,14 +199,15 @@ class _Sizes:
         rounding = 4 * sum(scratch_values(graph, shape.tp))
         waiting = min(MOST_WAITING_BYTES, self._trained_weights)
         waiting += shape.replicas * (self._largest + self._looked_up())
+        fetched = min(WINDOW_BYTES, self._trained_weights)
         tensors = Memory(
             weights=self._all_weights + (shape.copies - 1) * self._trained_weights,
             activations=shape.ranks * own + shape.replicas * shared,
             streaming=shape.ranks * (rounding + RING_BYTES) + waiting,
             attention=shape.attention_bytes,
             owner=shape.owner_bytes,
-            update=PREPARING_BYTES * self._largest + self._muon,
-            transfers=min(INTAKE_BYTES + WINDOW_BYTES, self._trained_weights) + self._largest,
+            update=max(PREPARING_BYTES * self._largest + self._muon, fetched),
+            transfers=min(INTAKE_BYTES, self._trained_weights) + self._largest,
             spool=shape.spool_bytes,
             processes=0,
         )
