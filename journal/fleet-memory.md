@@ -38,6 +38,8 @@ The first run's rebuild never ended because of a fault in the benchmark's store.
 Qwen3.5-9B took the same course with one leaf, under the same limit, and with 8 of its 32 blocks run forward twice. It peaked at **26.8 GiB** in the second update, and at 13.7 GiB of disk.
 Its plan was 28.97, so 8% over. Its own shards began as zeros, since the benchmark has no published weights.
 
+Among 24 hosts, a Llama host went only through step 1, and computed no leaf. It peaked at 25.8 GiB, and its host process at 2.6. The ranks' own arenas, which a leaf touches, are 1.5 more. No run began with 32 hosts.
+
 ## Totals can't be files
 
 An owner's arrays went to files once its budget was full, in the order of their making. States are made first, so the totals were the files.
@@ -97,7 +99,7 @@ A shape has room for the totals of half of the fleet at its start, and keeps tha
 
 A host with `benchmarks/targets/llama-9b.toml` was waiting for its 63 others after about 6 s. The rest was read, or run in parts.
 
-- **No process holds a model, and no lockstep is needed.** Each owner draws its own shards, in 12 to 24 s. Each host then fetches 17.8 GB, which takes a minute at 0.3 GB/s.
+- **No process holds a model, and no lockstep is needed.** Each owner draws its own shards, in 6 to 24 s. Each host then fetches 17.8 GB, which takes a minute at 0.3 GB/s.
 - **The store needs 500 GB.** A full save has 147 GB in 9,317 files, since a state has 16 bytes a value. Increments have about 10 GB, and the first two twice that. With two saves kept and a third under way, a long run needs more.
   Step 1 can't be committed before step 0's save, which takes 490 s at the 0.3 GB/s that ten small servers gave.
 - **Steps 1 and 2 are each computed twice,** since a first try only measures. With 128 rows that is eight leaves' time. The job's ramp of 56 rows makes it four.
