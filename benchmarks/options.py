@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 CONFIG = click.Path(exists=True, dir_okay=False, path_type=Path)
-PRECISION = click.Choice(["fp32", "bf16", "int8", "int8-full"])
+PRECISION = click.Choice(["fp32", "bf16", "int8", "int8-full", "int8-max"])
 WARM_UP = 2  # steps that are not timed
 
 cores = click.option("--cores", type=click.IntRange(min=1), help="[default: all]")

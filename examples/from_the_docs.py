@@ -232,7 +232,8 @@ grain = math.lcm(*(degree for degree in range(1, train.max_tp + 1) if divisible 
 V = math.ceil(model.vocab / grain) * grain
 L = train.batch // train.leaf_rows
 op = np.asarray if train.precision == "fp32" else bf
-int8, full = train.precision.startswith("int8"), train.precision == "int8-full"
+int8, full = train.precision.startswith("int8"), train.precision.startswith("int8-")
+most = train.precision == "int8-max"
 kept = bf if full else np.asarray
 
 # docs/canonical-order/sample-order.md: the sample order.
@@ -386,13 +387,30 @@ def norm(x, name):
     return unit * gain, backward
 
 
+def exp2(x):
+    m = np.maximum(x, -32) + 12583039
+    r = np.maximum(x, -32) - (m - 12583039)
+    return np.where(x < -32, 0, horner(r, 0.24, 0.703, 1) * (m.view("u4") << 23).view(f32))
+
+
+def int8_attention(q, k, v, scale):
+    """int8-attention.md: the forward pass."""
+    c, size = scale * 1.442695, abs(v).max(-1, keepdims=True)
+    n = fma(v * (1 / np.maximum(size, 2**-64)), 127, 12582912) - 12582912
+    s = np.where(np.tri(data.seq, dtype=bool), int8_chain(q, k.mT), -np.inf)
+    peak, total, sums = top(s[..., :128]), 0, 0
+    for band in (slice(j, j + 128) for j in range(0, data.seq, 128)):
+        old, peak = peak, np.maximum(peak, top(s[..., band]))
+        shrink, e = exp2((old - peak) * c), exp2((s[..., band] - peak) * c)
+        total = np.add.accumulate(np.concatenate([total * shrink, e], -1), -1)[..., -1:]
+        p, p_scale = unrotated(e * size.mT[..., band])
+        dots = p.astype(int) @ n[..., band, :].astype(int)
+        sums = fma(dots, p_scale * 0.007874016, sums * shrink)
+    return sums * (1 / total) + 0
+
+
 def int8_attention_backward(q, k, v, dout, scale):
     """int8-attention.md. Each list has an entry for each band of keys."""
-
-    def exp2(x):
-        m = np.maximum(x, -32) + 12583039
-        r = np.maximum(x, -32) - (m - 12583039)
-        return np.where(x < -32, 0, horner(r, 0.24, 0.703, 1) * (m.view("u4") << 23).view(f32))
 
     def high(x, n):
         return ((x.view("u4") + n) & 0xFFFF0000).view(f32)
@@ -462,7 +480,8 @@ def attention(q, k, v):
         dq, dk, dv = gradients(op(by_head(dout)))
         return map(by_leaf, (rotary(dq, cos, -sin), rotary(group(dk), cos, -sin), group(dv)))
 
-    return by_leaf(chain(op(e), v) * inv + 0), backward
+    out = int8_attention(q, k, v, scale) if most else chain(op(e), v) * inv + 0
+    return by_leaf(out), backward
 
 
 def cross_entropy(logits, targets):
@@ -689,6 +708,9 @@ def adamw(w, m, v, grad, scale, step):
 
 
 def muon(w, velocity, grad, scale, step):
+    def times(x, y):
+        return int8_chain(x, y) if most and len(y) >= 32 else chain(x, y)
+
     a, b, c = 3.4445, -4.7750, 2.0315
     momentum = getattr(optimizer, "momentum", 0.95)
     g = grad * f32(scale * (1 - momentum))
@@ -699,9 +721,9 @@ def muon(w, velocity, grad, scale, step):
     x = x.T if tall else x
     for i in range(5):
         lacking = math.prod([a] * (2 * i))
-        gram = bf(chain(x, x.T) + 0)
-        p = bf(gram * f32(b / a * lacking) + chain(gram, gram) * f32(c / a * lacking * lacking))
-        x = bf(chain(p, x) + x + 0)
+        gram = bf(times(x, x.T) + 0)
+        p = bf(gram * f32(b / a * lacking) + times(gram, gram) * f32(c / a * lacking * lacking))
+        x = bf(times(p, x) + x + 0)
     x = x.T if tall else x
     u = x * f32(0.2 * math.sqrt(max(w.shape)) * math.prod([a] * 5))
     w[:] = w - (u + w * f32(optimizer.weight_decay)) * f32(learning_rate(step))

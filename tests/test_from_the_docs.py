@@ -38,6 +38,7 @@ rope_theta = 123456.789
 WIDE = UNTIED.replace("seq = 5", "seq = 17").replace("dim = 24", "dim = 32").replace("1401", "601")
 LONG = UNTIED.replace("seq = 5", "seq = 135").replace("1401", "61")
 LONG = LONG.replace("batch = 6", "batch = 2").replace("heads = 4", "heads = 1")
+MOST = LONG.replace("ffn = 20", "ffn = 40").replace("clip", 'kind = "muon", clip')
 INTEGER = UNTIED.replace("seed = 9", 'seed = 9, gradients = "integer"')
 LATE_ADAMW = TIED.replace("[train]", '[train]\ngradients = "integer"\ndelay = 1')
 LATE = LATE_ADAMW.replace("[optimizer]", '[optimizer]\nkind = "muon"')
@@ -60,6 +61,7 @@ NAMES |= {TIED: "tied", UNTIED: "untied", WIDE: "wide", INTEGER: "integer", LATE
         *product([TIED, UNTIED, INTEGER, LATE], ["fp32", "bf16"]),
         *product([TIED, WIDE, EXPERTS], ["int8", "int8-full"]),
         pytest.param(LONG, "int8-full", id="two bands"),
+        pytest.param(MOST, "int8-max", id="two bands and Muon"),
         (EXPERTS, "fp32"),
         (BIASED, "bf16"),
         (LATE_ADAMW, "bf16"),

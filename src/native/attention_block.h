@@ -15,7 +15,7 @@ enum {
     CACHED_KEYS = 512,     // with more, a head's buffers outgrow the second-level cache,
     SOON = 3 * TILE_ROWS,  // and are asked for so many keys ahead
 };
-enum { OUT, QUERY, KEY, VALUE, SEEDS, STARTS, STOPS, VISIBLE, SINKS, OFFSETS }; // the arrays
+enum { OUT, QUERY, KEY, VALUE, SEEDS, STARTS, STOPS, VISIBLE, SINKS, OFFSETS, POSITIONS }; // arrays
 enum { D_KEY = OFFSETS, D_VALUE, D_OUT, D_SINKS };
 
 #define QUERIES(j) UNROLLED(j, TILE_VECTORS) // a Line has a value for each query of a block
@@ -41,6 +41,7 @@ typedef struct {
     Line *sinks;          // NULL, or the block's sinks. They become e, then their gradient.
     const Sight *sight;
     long position; // of the block's first query
+    long origin;   // it sees no key before this
     long from, to; // the keys that the block sees. Scores begin at `from`, the start of a tile.
     long begun;    // the keys before this have chains in d_keys and d_values
     float *left_keys, *left_values, *right, *queries;
@@ -128,11 +129,11 @@ INLINE void aim(Head *head, Sight *sight, const Job *job, long b, long first, lo
     int32_t *start = sight->start.of, *stop = sight->stop.of;
     const int32_t last = count - 1, reach = head->causal ? head->position + 1 : keys, end = keys;
     for (int i = 0; i < BLOCK; i++) {
-        start[i] = 0;
+        start[i] = head->origin;
         stop[i] = LESSER(reach + LESSER(i, last), end);
     }
     for (long i = 0; starts.at && stops.at && i < BLOCK; i++) {
-        start[i] = max(index_at(&starts, first + min(i, last)), 0);
+        start[i] = max(index_at(&starts, first + min(i, last)), head->origin);
         stop[i] = min(index_at(&stops, first + min(i, last)), stop[i]);
     }
     // A span starts at a visible key, or is empty. Neighbours share the search for it.

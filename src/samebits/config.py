@@ -30,7 +30,7 @@ LONGEST_TIMEOUT = 86_400.0  # A few times this must fit every wait that the syst
 Positive = Annotated[float, Meta(gt=0)]
 NonNegative = Annotated[float, Meta(ge=0)]
 Decay = Annotated[float, Meta(ge=0, lt=1)]
-PrecisionName = Literal["fp32", "bf16", "int8", "int8-full"]  # see arithmetic.precision
+PrecisionName = Literal["fp32", "bf16", "int8", "int8-full", "int8-max"]  # see arithmetic.precision
 GradientsName = Literal["fp32", "bf16", "integer"]  # how the leaves' gradients are added
 
 MAX_CONFIG_MIB = 1
@@ -50,10 +50,10 @@ class Train(Section, frozen=True):
     steps: Count
     batch: Count
     seed: Seed = 0
-    # "bf16" is faster where the CPU has its instructions, and "int8" and "int8-full" faster still.
+    # "bf16" is faster where the CPU has its instructions, and the three of int8 are faster still.
     # They are off because they round products' operands, and were compared only up to 135M
-    # parameters. Use them for long runs. See journal/matrix-product.md, journal/int8-scheme.md and
-    # journal/int8-full.md.
+    # parameters. Use them for long runs. See journal/matrix-product.md, journal/int8-scheme.md,
+    # journal/int8-full.md and journal/next-precision.md.
     precision: PrecisionName = "fp32"
     max_tp: Annotated[int, Meta(ge=1, le=256)] = 16
     # Larger leaves make larger products, which short rows need for speed. It is 1 because a leaf

@@ -214,6 +214,23 @@ def int8_attention_backward(d):
     return *results, dout, q, k, v, *settings, seeds, spans, visible, *sinks
 
 
+def int8_attention(d):
+    """As for backward, but with documents, a cache, and single new tokens."""
+    _, _, _, _, q, k, v, *settings, dropout, seeds, spans, visible = int8_attention_backward(d)[:16]
+    (batch, length), count = q.shape[:2], q.shape[1]
+    offsets, positions = None, d.choice(None, _positions(d, batch, length))
+    if d.choice(False, False, True):
+        count, offsets = d.choice(1, 1, d.size(length)), d.indices(0, length, batch)
+        count = min(count, length - offsets.max())
+        positions = d.choice(
+            None, (offsets - d.size(length))[:, None] + np.arange(count, dtype="i4")
+        )
+        seeds, visible = d.choice((None, None), (None, None), (seeds, visible))
+    q, spans = q[:, :count], None if spans is None else spans[..., -count:]
+    out, sinks = d.array(*q.shape[:3], v.shape[3]), d.maybe(*q.shape[:3], dtype=F32)
+    return out, q, k, v, *settings, offsets, dropout, seeds, spans, visible, sinks, positions
+
+
 def _positions(d, batch, length):
     """Of packed documents, some of which are longer than a chunk of the delta rule."""
     starts = d.rng.random((batch, length)) < d.choice(0, 0.02, 0.3)
@@ -290,7 +307,7 @@ CASES = {
         *(matmul, int8_matmul, add, convert, column_sums, row_sums, scatter_add, activation),
         *(activation_backward, norm, norm_backward, rotary, attention, attention_backward),
         *(softmax, cross_entropy_leaves, cross_entropy_backward, adamw, sgd),
-        *(add_rounded, matmul_rounded, int8_attention_backward),
+        *(add_rounded, matmul_rounded, int8_attention, int8_attention_backward),
         *(causal_conv, causal_conv_backward, delta_rule, delta_rule_backward),
     )
 }

@@ -1,4 +1,4 @@
-"""Attention's backward pass in integers: its error, and what its masks guarantee."""
+"""Attention's passes in integers: their errors, and what their masks guarantee."""
 
 import numpy as np
 import pytest
@@ -49,3 +49,41 @@ def test_what_a_hidden_key_holds_changes_no_bit():
     k[visible == 0], v[visible == 0] = np.nan, np.inf
     assert np.isfinite(expected).all()
     assert gradients(q, k, v, dout, visible=visible).tobytes() == expected.tobytes()
+
+
+def attended(q, k, v, operands=Format.INT8, **options):
+    out = np.full(q.shape, np.nan, np.float32)
+    kernels.attention(out, q, k, v, 0.125, H, 0, operands, **options)
+    return out
+
+
+def test_the_forward_error_is_small():
+    rng = np.random.default_rng(0)
+    q, k, v, _ = inputs(rng, 64, 500)
+    options = {"dropout": 0.1, "seeds": rng.integers(0, 2**32, (len(q), H), np.uint32)}
+    options["sinks"] = rng.standard_normal(q.shape[:3], np.float32)
+    expected = attended(q, k, v, Format.BF16, **options)
+    error = np.linalg.norm(attended(q, k, v, **options) - expected)
+    assert 0 < error < 0.025 * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("causal", [False, True])
+def test_a_packed_document_gets_the_forward_bits_that_it_gets_alone(causal):
+    q, k, v, _ = inputs(np.random.default_rng(0), 32, 400)
+    k[:, :45], v[:, 345:] = np.nan, np.inf
+    spans = np.repeat(np.int32([[0, 45, 345], [45, 345, 400]]), [45, 300, 55], 1)
+    spans = np.stack([spans] * len(q), 1)
+    positions = np.arange(400, dtype=np.int32) - spans[0]
+    packed = attended(q, k, v, causal=causal, spans=spans, positions=positions)[:, 45:345]
+    alone = attended(*(x[:, 45:345] for x in (q, k, v)), causal=causal)
+    assert np.isfinite(alone).all()
+    assert packed.tobytes() == alone.tobytes()
+
+
+def test_a_value_that_is_not_finite_reaches_just_the_queries_that_see_it():
+    q, k, v, _ = inputs(np.random.default_rng(0), 32, 300)
+    at = np.tile(np.arange(300, dtype=np.int32), (len(q), 1))
+    window = np.stack([at - 49, at + 1])
+    expected = attended(q, k, v, spans=window)
+    v[:, 150, :, 7], expected[:, 150:200] = np.inf, np.nan
+    assert np.array_equal(attended(q, k, v, spans=window), expected, equal_nan=True)

@@ -12,6 +12,7 @@ from tests.nn import harness, hybrid
 LENGTH, VOCAB = 150, hybrid.VOCAB
 CASES = [(kind, x) for kind in ("window", "experts", "hybrid") for x in ("fp32", "bf16", "int8")]
 CASES += [("import", "bf16"), ("import", "int8-full"), ("hybrid", "int8-full")]
+CASES += [("window", "int8-max"), ("import", "int8-max")]
 
 
 def _model(kind):

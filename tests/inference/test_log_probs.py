@@ -52,6 +52,7 @@ class Comparing(nn.Module):
         ("int8", False),
         ("int8-full", False),
         ("int8-full", True),
+        ("int8-max", False),
     ],
 )
 def test_a_training_step_computes_the_same_bits(tmp_path, precision, gathers):

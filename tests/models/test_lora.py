@@ -37,7 +37,7 @@ def logits(network):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8", "int8-full"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8", "int8-full", "int8-max"])
 def test_every_layout_equals_the_reference(tmp_path, precision):
     path = config(tmp_path, lora='dropout = 0.1\ntrain = ["norm"]', precision=precision)
     samebits.train_reference(path, tmp_path / "reference")

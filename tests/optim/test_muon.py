@@ -7,6 +7,7 @@ import pytest
 
 import samebits
 from samebits.arithmetic import kernels
+from samebits.arithmetic.precision import Format
 from samebits.config import Optimizer, Schedule, Train
 from samebits.errors import Diverged, Refused
 from samebits.job import Job
@@ -18,42 +19,54 @@ from tests.jobs import small_job
 from tests.training.harness import job_of, layout_of, llama, reference, sharded
 
 MUON = Optimizer("muon", lr=3e-3, clip=0.01)
+FORMATS = pytest.mark.parametrize("operands", [Format.BF16, Format.INT8])
 
 
 def random_matrix(shape, size=1.0):
     return kernels.to_bf16(np.random.default_rng(0).normal(0, size, shape).astype(np.float32))
 
 
-def orthogonalized(matrix):
-    muon.orthogonalize(matrix := matrix.copy())
+def orthogonalized(matrix, operands):
+    muon.orthogonalize(matrix := matrix.copy(), operands)
     return matrix
 
 
-@pytest.mark.parametrize("shape", [(70, 131), (131, 70), (97, 97), (1, 40), (40, 1)])
+@pytest.mark.parametrize("shape", [(70, 131), (131, 70), (97, 97), (1, 40), (40, 1), (32, 33)])
 @pytest.mark.parametrize("height", [32, 64, 640])
-def test_tiles_of_any_size_in_any_order_equal_the_definition_in_numpy(shape, height):
+@FORMATS
+def test_tiles_of_any_size_in_any_order_equal_the_definition_in_numpy(shape, height, operands):
     matrix = random_matrix(shape)
     try:
         kernels.configure("numpy")
-        expected = orthogonalized(matrix)
+        expected = orthogonalized(matrix, operands)
     finally:
         kernels.configure()
     scratch = np.full(newton_schulz.scratch_elements(shape), 0xFFFF, np.uint16)
-    for phase in newton_schulz.phases(matrix, scratch, height):
+    for phase in newton_schulz.phases(matrix, scratch, height, operands):
         for tile in reversed(phase.tiles):
             phase.compute(*tile)
     assert matrix.tobytes() == expected.tobytes()
 
 
 @pytest.mark.parametrize("size", [1e-8, 1, 1e15])
-def test_singular_values_end_near_one_at_any_scale(size):
-    result = kernels.widened(orthogonalized(random_matrix((48, 160), size))) * 3.4445**5
-    values = np.linalg.svd(result, compute_uv=False)
+@FORMATS
+def test_singular_values_end_near_one_at_any_scale(size, operands):
+    result = orthogonalized(random_matrix((48, 160), size), operands)
+    values = np.linalg.svd(kernels.widened(result) * 3.4445**5, compute_uv=False)
     assert 0.6 < values.min() < values.max() < 1.25
 
 
-def test_a_gradient_of_zeros_moves_nothing():
-    assert not orthogonalized(np.zeros((8, 5), np.uint16)).any()
+@FORMATS
+def test_a_gradient_of_zeros_moves_nothing(operands):
+    assert not orthogonalized(np.zeros((80, 50), np.uint16), operands).any()
+
+
+@pytest.mark.parametrize("shape", [(70, 131), (131, 70)])
+def test_in_int8_a_row_or_column_with_no_gradient_stays_zero(shape):
+    matrix = random_matrix(shape)
+    matrix[3] = matrix[:, 5] = 0
+    result = orthogonalized(matrix, Format.INT8)
+    assert np.array_equal(result == 0, matrix == 0)
 
 
 @pytest.mark.parametrize("tied", [False, True])

@@ -95,7 +95,7 @@ def test_a_random_model_keeps_its_bits_at_every_legal_cut(seed):
         assert in_segments(graph, weights, batch, nodes, tp, recompute) == whole[tp], nodes
 
 
-@pytest.mark.parametrize("precision", ["bf16", "int8", "int8-full"])
+@pytest.mark.parametrize("precision", ["bf16", "int8", "int8-full", "int8-max"])
 def test_ranks_that_share_panels_and_rows_keep_their_bits(precision):
     batch = harness.token_batch(LEAVES, 256, VOCAB)
     model = Llama(LlamaConfig(256, 2, 4, 512, VOCAB, kv_heads=2, tied=True, dropout=0.1))

@@ -1,11 +1,11 @@
-"""`int8` and `int8-full` keep their bits in every layout, and stay near bfloat16's results."""
+"""The precisions of int8 keep their bits in every layout, and stay near bfloat16's results."""
 
 from functools import cache
 
 import numpy as np
 import pytest
 
-from samebits import nn
+from samebits import Optimizer, nn
 from samebits.arithmetic.precision import Format
 from samebits.reference.trainer import Reference
 from tests.nn import harness
@@ -42,6 +42,8 @@ def job(name, precision="int8"):
     if name == "heads":
         x = np.random.default_rng(0).standard_normal((50, 35, 40), np.float32)
         return job_of(TwoHeads(), {"x": x}, precision=precision, max_tp=3)
+    if name == "muon":
+        return job_of(*llama(37, **WIDE), Optimizer("muon"), precision=precision, max_tp=6)
     gradients = "bf16" if name == "bf16 gradients" else "fp32"
     return job_of(*llama(37, **WIDE), precision=precision, gradients=gradients, max_tp=6)
 
@@ -51,20 +53,21 @@ def expected(name, precision):
     return reference(job(name, precision), 3)
 
 
-BOTH = pytest.mark.parametrize("precision", ["int8", "int8-full"])
+ALL = pytest.mark.parametrize("precision", ["int8", "int8-full", "int8-max"])
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("layout", LAYOUTS, ids=lambda layout: f"{layout.ranks} TP {layout.tp}")
 @pytest.mark.parametrize(
-    ("name", "precision"), [("llama", "int8"), ("bf16 gradients", "int8"), ("llama", "int8-full")]
+    ("name", "precision"),
+    [("llama", "int8"), ("bf16 gradients", "int8"), ("llama", "int8-full"), ("muon", "int8-max")],
 )
 def test_every_layout_equals_the_reference(name, precision, layout):
     assert sharded(job(name, precision), layout, range(1, 4)) == expected(name, precision)
 
 
 @pytest.mark.parametrize("name", ["llama", "bf16 gradients", "heads"])
-@BOTH
+@ALL
 def test_the_plain_interpreter_agrees(name, precision):
     plain, steps = Reference(job(name, precision), plain=True), expected(name, precision).steps
     assert [plain.step().digest for _ in range(3)] == [step[3] for step in steps]
@@ -77,7 +80,7 @@ def test_output_layers_and_those_that_share_their_input_stay_in_bfloat16():
     assert (len(layers), in_int8) == (5, {"first", "down"})
 
 
-@BOTH
+@ALL
 def test_losses_and_gradients_are_near_those_of_bfloat16(precision):
     ours, theirs = (Reference(job("llama", each)).step() for each in (precision, "bf16"))
     assert ours.digest != theirs.digest
@@ -86,7 +89,7 @@ def test_losses_and_gradients_are_near_those_of_bfloat16(precision):
 
 
 @pytest.mark.parametrize("tp", [1, 3])
-@BOTH
+@ALL
 def test_decoded_logits_equal_the_training_forward_pass(tp, precision):
     model, _ = llama(**WIDE)
     batch = harness.token_batch(2, 37, 257)

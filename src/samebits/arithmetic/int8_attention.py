@@ -1,4 +1,4 @@
-"""Attention's backward pass in integers, in plain NumPy, for one head of one sequence.
+"""Attention's two passes in integers, in plain NumPy, for one head of one sequence.
 
 A **band** is 128 consecutive tokens. docs/canonical-order/int8-attention.md explains each step.
 """
@@ -55,6 +55,51 @@ def _over_tokens(a: Array, b: Array) -> Array:
     A rotation would give a key some of the gradient of queries that don't see it.
     """
     return int8.chain(a, b, np.asarray(_ZERO), rotates=False)
+
+
+def _in_a_document(
+    q: Array, k: Array, v: Array, scale: float, seen: Array, kept: Array, sinks: Array
+) -> Array:
+    """`forward` for queries whose document begins with the first of these keys."""
+    log2_scale = F32(scale) * F32(1.442695)
+    sizes = np.abs(v).max(1)
+    is_finite = np.isfinite(sizes)
+    sizes = np.where(is_finite, sizes, _ZERO)
+    units = np.where(is_finite[:, None], v, _ZERO) * (1 / np.maximum(sizes, _TINY))[:, None]
+    integers = np.rint(units.astype(np.float64) * 127)
+
+    top, sums = largest(sinks), np.zeros((len(q), v.shape[1]), F32)
+    total = rough_exp2((sinks - top) * log2_scale)
+    for band in (slice(at, at + BAND) for at in range(0, len(k), BAND)):
+        scores = np.where(is_finite[band], int8.chain(q, k[band].T, np.asarray(_ZERO)), F32(np.nan))
+        scores = np.where(seen[:, band], scores, F32(-np.inf))
+        old, top = top, largest(np.hstack([top, scores]))
+        factor, e = (rough_exp2((x - top) * log2_scale) for x in (old, scores))
+        total = _sum(np.hstack([total * factor, e]))
+        p, p_scale = int8.quantized(e * sizes[band] * kept[:, band], rotates=False)
+        dots = p[:, : e.shape[1]] @ integers[band]
+        sums = fma(dots, p_scale * F32(0.007874016), sums * factor)
+    return np.where(seen.any(1, keepdims=True), sums * (1 / total) + _ZERO, _ZERO)
+
+
+def forward(
+    q: Array,
+    k: Array,
+    v: Array,
+    scale: float,
+    seen: Array,
+    origins: Array,
+    kept: Array,
+    sinks: Array,
+) -> Array:
+    """As for `backward`. `origins` has the key at which each query's document begins."""
+    out = np.empty((len(q), v.shape[1]), F32)
+    for origin in np.unique(origins):
+        own = origins == origin
+        keys = slice(origin, np.flatnonzero(seen[own].any(0)).max(initial=-1) + 1)
+        masks = seen[own, keys], kept[own, keys]
+        out[own] = _in_a_document(q[own], k[keys], v[keys], scale, *masks, sinks[own])
+    return out
 
 
 def backward(

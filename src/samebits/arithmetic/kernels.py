@@ -269,6 +269,7 @@ def attention(
     spans: Array | None = None,
     visible: Array | None = None,
     sinks: Array | None = None,
+    positions: Array | None = None,
 ) -> Call:
     """Queries [B, T, H, D] against keys [B, S, G, D] and values [B, S, G, E].
 
@@ -276,9 +277,10 @@ def attention(
     offsets[b] + t, so k and v may be a cache. With seeds[B, H], probabilities are dropped.
     It sees only the keys j from spans[0, b, t] up to spans[1, b, t] whose visible[b, j] is not 0.
     sinks[B, T, H] are the unscaled scores of one more key, which has no value.
+    Only `Format.INT8` reads positions[B, T], which count from the start of each query's document.
     """
     under, kept = oracle.dropout_rule(dropout)
-    arrays = (out, q, k, v, seeds, *_limits(spans), visible, sinks, offsets)
+    arrays = (out, q, k, v, seeds, *_limits(spans), visible, sinks, offsets, positions)
     return _bind("attention", arrays, (group, first, operands, causal, under), (scale, kept))
 
 
@@ -303,10 +305,7 @@ def attention_backward(
     sinks: Array | None = None,
     dsinks: Array | None = None,
 ) -> Call:
-    """dk and dv have a head for each query head, for the caller to add by the tree.
-
-    Unlike the forward pass, it has a form in `Format.INT8`.
-    """
+    """dk and dv have a head for each query head, for the caller to add by the tree."""
     under, kept = oracle.dropout_rule(dropout)
     arrays = (dq, q, k, v, seeds, *_limits(spans), visible, sinks, dk, dv, dout, dsinks)
     return _bind(

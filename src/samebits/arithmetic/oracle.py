@@ -279,6 +279,7 @@ def attention(
     spans: Array | None = None,
     visible: Array | None = None,
     sinks: Array | None = None,
+    positions: Array | None = None,
 ) -> None:
     heads = np.arange(q.shape[2])
     for b in range(len(q)):
@@ -287,10 +288,16 @@ def attention(
         ks, vs = (_heads(x[b, keys], (first + heads) // group, operands) for x in (k, v))
         seen = _seen(b, queries, keys, causal, spans, visible)
         qs = _heads(q[b], heads, operands)
+        kept = F32(1) if seeds is None else _kept(seeds[b], queries, keys, dropout)
+        if operands == Format.INT8:
+            origins = queries - (queries if positions is None else positions[b].clip(0, queries))
+            sunk = np.full(q.shape[1:3], -np.inf, F32) if sinks is None else sinks[b]
+            for h, factors in enumerate(np.broadcast_to(kept, (len(heads), *seen.shape))):
+                inputs = qs[h], ks[h], vs[h], scale, seen, origins, factors, sunk[:, [h]]
+                _put(out[b, :, h], int8_attention.forward(*inputs))
+            continue
         e, _, inverse = _exponentials(qs, ks, seen, scale, None if sinks is None else sinks[b])
-        if seeds is not None:
-            e = e * _kept(seeds[b], queries, keys, dropout)
-        sums = chain(_operand(e, operands), vs, where=seen)
+        sums = chain(_operand(e * kept, operands), vs, where=seen)
         _put(out[b].swapaxes(0, 1), sums * inverse + _ZERO)
 
 

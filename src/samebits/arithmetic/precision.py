@@ -31,19 +31,22 @@ class Precision:
     weights: Format  # the working copies of linear layers' and embeddings' matrices
     # The kinds of norm and of activation that round their inputs to bfloat16
     rounds_inputs_of: frozenset[str] = frozenset()
+    muon: Format = Format.BF16  # the products that orthogonalize a matrix
 
 
 _BF16 = Precision(Format.BF16, Format.BF16, Format.BF16, Format.BF16, Format.BF16, Format.BF16)
+_INT8_FULL = replace(
+    _BF16,
+    linear=Format.INT8,
+    output=Format.INT8,
+    attention_backward=Format.INT8,
+    # The other activations are what losses, gates and clamps are written with.
+    rounds_inputs_of=frozenset({"rms", "layer", "silu", "gelu", "gelu_tanh"}),
+)
 PRECISIONS: Mapping[str, Precision] = {
     "fp32": Precision(Format.FP32, Format.FP32, Format.FP32, Format.FP32, Format.FP32, Format.FP32),
     "bf16": _BF16,
     "int8": replace(_BF16, linear=Format.INT8),
-    # The other activations are what losses, gates and clamps are written with.
-    "int8-full": replace(
-        _BF16,
-        linear=Format.INT8,
-        output=Format.INT8,
-        attention_backward=Format.INT8,
-        rounds_inputs_of=frozenset({"rms", "layer", "silu", "gelu", "gelu_tanh"}),
-    ),
+    "int8-full": _INT8_FULL,
+    "int8-max": replace(_INT8_FULL, attention=Format.INT8, muon=Format.INT8),
 }

@@ -17,6 +17,7 @@ KNOWN = {
     "int8_products": "47e5f8dce8994879",
     "attention": "8b0b2b897044c1e3",
     "int8_attention": "a422b4e2217364dc",
+    "int8_forward": "136f47b3795b4870",
     "recurrences": "ad4dd9afa39db4d7",
     "rows": "ad996d008b010a4b",
     "integer_sums": "3c7537ff79f34385",
@@ -60,6 +61,12 @@ def _int8_attention() -> Iterator[Array]:
     q, k, v, dout, dq, dk, dv = arrays = _values(7, 1, 35, 1, 18)
     kernels.attention_backward(dq, dk, dv, dout, q, k, v, 0.1, operands=Format.INT8)
     yield arrays
+
+
+def _int8_forward() -> Iterator[Array]:
+    q, k, v, out = _values(4, 1, 35, 1, 18)
+    kernels.attention(out, q, k, v, 0.1, operands=Format.INT8)
+    yield out
 
 
 def _recurrences() -> Iterator[Array]:
@@ -123,8 +130,8 @@ def _functions() -> Iterator[Array]:
 def answers() -> dict[str, str]:
     """A short hash of each family's results on fixed inputs."""
     families = (
-        *(_products, _int8_products, _attention, _int8_attention, _recurrences, _rows),
-        *(_integer_sums, _optimizers, _functions),
+        *(_products, _int8_products, _attention, _int8_attention, _int8_forward),
+        *(_recurrences, _rows, _integer_sums, _optimizers, _functions),
     )
     return {
         family.__name__[1:]: blake3(b"".join(x.tobytes() for x in family())).hexdigest(8)

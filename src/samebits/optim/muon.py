@@ -56,7 +56,7 @@ def direction(
     kernels.sgd(ahead, buffer, gradient, out, momentum=momentum, **numbers)
 
 
-def orthogonalize(matrix: Array) -> None:
+def orthogonalize(matrix: Array, operands: Format) -> None:
     """Newton-Schulz on a bfloat16 matrix, in place. The result lacks the factor a^ITERATIONS.
 
     Leaving each iteration's factor out lets the last product take X as a plain addend.
@@ -68,11 +68,11 @@ def orthogonalize(matrix: Array) -> None:
     gram = np.empty((len(x), len(x)), kernels.BF16)
     square = np.empty(gram.shape, F32)
     for iteration in range(ITERATIONS):
-        kernels.matmul(gram, x, x.T, operands=Format.BF16)
-        kernels.matmul(square, gram, gram, operands=Format.BF16)
+        kernels.matmul(gram, x, x.T, operands=operands)
+        kernels.matmul(square, gram, gram, operands=operands)
         polynomial(gram, gram, square, iteration)
         before = x.copy()
-        kernels.matmul(x, gram, before, addends=[before], operands=Format.BF16)
+        kernels.matmul(x, gram, before, addends=[before], operands=operands)
     matrix[:] = x if is_wide(matrix.shape) else x.T
 
 

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from samebits.arithmetic import kernels, panels
+from samebits.arithmetic import kernels, oracle, panels
 from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.precision import Format
 from samebits.optim import muon
@@ -34,17 +34,18 @@ class Phase(NamedTuple):
 class _Product:
     """`left @ right` in tiles, with the panels of `right` in `room`. All are packed first."""
 
-    def __init__(self, left: Array, right: Array, room: Array) -> None:
+    def __init__(self, left: Array, right: Array, room: Array, operands: Format) -> None:
         self._left, self._right = left, right
-        shape = panels.shape(right.shape[1], [len(right)], 1, Format.BF16)
+        self._format = oracle.product_format([(left, right)], 1, operands)
+        shape = panels.shape(right.shape[1], [len(right)], 1, self._format)
         self._panels = room[: math.prod(shape)].reshape(shape)
 
     def pack(self, _: slice, j: slice) -> None:
-        kernels.pack(self._panels_of(j), [self._right[:, j].T], True, 1, Format.BF16)
+        kernels.pack(self._panels_of(j), [self._right[:, j].T], True, 1, self._format)
 
     def tile(self, out: Array, i: slice, j: slice, addends: Sequence[Array] = ()) -> None:
         left, right, packed = self._left[i], self._right[:, j], self._panels_of(j)
-        kernels.matmul(out, left, right, addends=addends, operands=Format.BF16, right_panels=packed)
+        kernels.matmul(out, left, right, 1, addends, self._format, right_panels=packed)
 
     def _panels_of(self, columns: slice) -> Array:
         return self._panels[columns.start // panels.LINES : -(-columns.stop // panels.LINES)]
@@ -64,6 +65,7 @@ def scratch_elements(shape: Sequence[int]) -> int:
 def _scratch_sizes(shape: Sequence[int]) -> list[int]:
     """Sizes of the panels, the rows' squares, a second X, its Gram matrix and the polynomial."""
     short, long = sorted(shape)
+    # Panels in int8 are smaller, from the depth at which a product is in int8.
     packed = max(math.prod(panels.shape(n, [k], 1, Format.BF16)) for n, k in (shape, shape[::-1]))
     return [2 * packed, 2 * shape[0], short * long, short * short, short * short]
 
@@ -75,7 +77,9 @@ def upper_tiles(shape: Sequence[int], height: int) -> list[Tile]:
     return [(strip, slice(strip.start, short)) for strip in strips]
 
 
-def phases(matrix: Array, scratch: Array, height: int, coarser: int = 1) -> list[Phase]:
+def phases(
+    matrix: Array, scratch: Array, height: int, operands: Format, coarser: int = 1
+) -> list[Phase]:
     """What orthogonalizes `matrix` in place, in tiles of about that `height` at most.
 
     Those that follow no diagonal are so many times `coarser`, for threads of one interpreter.
@@ -109,7 +113,7 @@ def phases(matrix: Array, scratch: Array, height: int, coarser: int = 1) -> list
     def multiplying(
         left: Array, right: Array, compute: Callable[..., None], tiles: list[Tile], flops: int
     ) -> list[Phase]:
-        product = _Product(left, right, room.view(np.float32))
+        product = _Product(left, right, room.view(np.float32), operands)
         at_once = coarser * _AT_ONCE // len(right)
         to_pack = [(slice(None), j) for j in _cuts(right.shape[1], at_once)]
         return [

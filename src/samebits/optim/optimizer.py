@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.arithmetic import kernels
+from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.compat import capped_quanta
 from samebits.errors import NonFinite, Refused
 from samebits.graph.nodes import ParameterInfo, Shape
@@ -53,6 +54,10 @@ def is_muon(spec: Spec, info: ParameterInfo) -> bool:
     """Whether `update` takes the orthogonalized `direction` in place of the gradient."""
     chosen = spec.optimizer.kind == "muon" and info.trainable
     return chosen and info.name in spec.graph.hidden_matrices
+
+
+def muon_format(spec: Spec) -> Format:
+    return PRECISIONS[spec.graph.precision].muon
 
 
 def rule_for(spec: Spec, info: ParameterInfo) -> Rule:
@@ -262,7 +267,7 @@ def update_alone(
         orthogonalized = np.empty(gradient.shape, kernels.BF16)
         direction(spec, decision, orthogonalized, arrays[1], gradient)
         for layer in matrices.layers_in(spec.graph, info, orthogonalized):
-            muon.orthogonalize(layer)
+            muon.orthogonalize(layer, muon_format(spec))
     update(spec, info, decision, arrays, gradient, orthogonalized)
 
 

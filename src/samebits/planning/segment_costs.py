@@ -17,7 +17,7 @@ from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.graph import ops
 from samebits.graph.cuts import Cut, Cuts, Segment, leaf_size, whole
 from samebits.graph.graph import LINEAR, Graph
-from samebits.graph.nodes import ParameterInfo
+from samebits.graph.nodes import ParameterInfo, Shape
 from samebits.optim import newton_schulz
 from samebits.optim.matrices import matrices_of
 from samebits.optim.optimizer import is_muon
@@ -54,6 +54,12 @@ def node_flops(graph: Graph, index: int) -> float:
     usual = COST_OF_FORMAT[PRECISIONS[graph.precision].linear]
     products = product_flops(graph, index) * _cost_of_a_flop(graph, index) / usual
     return (products + FLOPS_AN_ELEMENT * kind.size * bool(kind.batch)) / graph.leaves
+
+
+def matrix_flops(graph: Graph, shape: Shape) -> float:
+    """Muon's time for one matrix, in FLOP of its products in bfloat16."""
+    cost = COST_OF_FORMAT[PRECISIONS[graph.precision].muon] / COST_OF_FORMAT[Format.BF16]
+    return newton_schulz.flops(shape) * cost
 
 
 def _cost_of_a_flop(graph: Graph, index: int) -> float:
@@ -104,9 +110,9 @@ class SegmentCosts:
         def total(of: Callable[[ParameterInfo], float], combine: np.ufunc = np.add) -> Table:
             return self._over_parts([(readers[x.name], of(x)) for x in graph.parameters], combine)
 
-        def muon_flops(info: ParameterInfo) -> int:
+        def muon_flops(info: ParameterInfo) -> float:
             matrices = matrices_of(graph, info) if is_muon(spec, info) else []
-            return len(matrices) and len(matrices) * newton_schulz.flops(matrices[0].shape)
+            return len(matrices) and len(matrices) * matrix_flops(graph, matrices[0].shape)
 
         scratch = scratch_sizes(graph, graph.parameters, 1)
         trained = total(lambda info: info.real_size * info.trainable)

@@ -13,10 +13,9 @@ from samebits.layout.balancing import fastest
 from samebits.layout.layout import Layout
 from samebits.layout.stages import Stage
 from samebits.layout.timing import CORE_SECONDS_A_BYTE, Speeds, Traffic, step_seconds
-from samebits.optim import newton_schulz
 from samebits.planning.costs import COST_OF_RECOMPUTING, CostModel, leaf_seconds
 from samebits.planning.pipeline_steps import Pace, Pipeline, Simulation
-from samebits.planning.segment_costs import node_flops
+from samebits.planning.segment_costs import matrix_flops, node_flops
 from samebits.runtime.crossing import frame_bytes
 from samebits.runtime.recomputed_blocks import computed_twice
 
@@ -157,7 +156,7 @@ def _claimed_seconds(layout: Layout, counts: list[int], traffic: Traffic, speeds
 
 
 def _muon_seconds(costs: CostModel, host: int, speeds: Speeds) -> float:
-    flops = sum(newton_schulz.flops(matrix.shape) for matrix in costs.homes[host])
+    flops = sum(matrix_flops(costs.spec.graph, matrix.shape) for matrix in costs.homes[host])
     leaves = flops / costs.layout.ranks[host] / leaf_seconds(costs.spec.graph, costs.layout, 1)
     return leaves * speeds.paces[host] * COST_OF_MUON
 

@@ -149,6 +149,7 @@ class MatrixMemory:
 
     def __init__(self, spec: Spec, layout: Layout, zero: ZeroMemory, held: HeldDirections) -> None:
         self.graph, self.held = spec.graph, held
+        self.operands = optimizer.muon_format(spec)
         self._spec, self._layout, self._host = spec, layout, zero.host
         self._partition, self._stages = zero.partition, zero.buckets.stages
         by_host = homes(spec, layout, self._stages)
@@ -247,7 +248,7 @@ class WholeMatrices:
             (matrix.name, phase)
             for matrix in memory.queues[queue]
             for layer in matrix.layers(memory.matrices[matrix.name])
-            for phase in newton_schulz.phases(layer, memory.scratch[queue], height)
+            for phase in newton_schulz.phases(layer, memory.scratch[queue], height, memory.operands)
         ]
         total = sum(phase.flops for _, phase in phases)
         for name, phase in phases:

@@ -77,12 +77,13 @@ class Updater:
         for rows in map(old.rows_of, old.stretches):
             momentum = old.arrays[1][rows].copy()
             optimizer.direction(spec, decision, directions[rows], momentum, gradient(rows))
+        operands = optimizer.muon_format(spec)
         for layer in matrices.layers_in(spec.graph, old.shard.info, directions):
             if min(layer.shape) < TILED_SIDE:
-                muon.orthogonalize(layer)
+                muon.orthogonalize(layer, operands)
                 continue
             scratch = recycling.array((newton_schulz.scratch_elements(layer.shape),), kernels.BF16)
-            for phase in newton_schulz.phases(layer, scratch, TILE_HEIGHT, COARSER):
+            for phase in newton_schulz.phases(layer, scratch, TILE_HEIGHT, operands, COARSER):
                 tiles = [partial(phase.compute, *tile) for tile in phase.tiles]
                 if _is_large(spec, old.shard):
                     self._on_all_cores(tiles, order)

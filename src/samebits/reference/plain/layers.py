@@ -165,7 +165,8 @@ def attention(c: Context, q: Array, k: Array, v: Array, *rest: Array) -> Result:
         dv = add_sharers(dv).reshape(v.shape)
         return [dq, dk, dv, *dsinks, *[None] * (len(rest) - len(sinks))]
 
-    y = attend(queries, keys, values, c.precision.attention, **settings)
+    places = positions.astype(np.int32)
+    y = attend(queries, keys, values, c.precision.attention, positions=places, **settings)
     return y.reshape(c.shape), backward
 
 

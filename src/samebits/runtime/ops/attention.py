@@ -10,6 +10,7 @@ import numpy as np
 
 from samebits.arithmetic import elementary, kernels, random, tree
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.precision import Format
 from samebits.calls.builder import Builder, Decoding, Run
 from samebits.calls.site import Gradient, Lowered, Site
 from samebits.calls.views import View
@@ -86,8 +87,9 @@ class _Heads:
         sinks = [b.packed(x) for x in site.inputs[3 : learning_inputs(site.types)]]
         if sinks:
             options["sinks"] = sinks[0].reshape(*q.shape[:3])
+        places = {"positions": self.positions} if self.format is Format.INT8 else {}
         if b.decoding:
-            return self._decode(b.decoding, q, k, v, scale=scale, **options), None
+            return self._decode(b.decoding, q, k, v, scale=scale, **options, **places), None
         if self.window or self.documents:
             options["spans"] = documents.spans(b, self.positions, self.window)
         if self.mask:
@@ -100,7 +102,7 @@ class _Heads:
             options |= {"dropout": rate, "seeds": seeds}
         operands = q.operand(self.format), k.operand(self.format), v.operand(self.format)
         out = b.new((*q.shape[:3], self.value_dim))
-        b.call(kernels.attention, out.result, *operands, scale, **options)
+        b.call(kernels.attention, out.result, *operands, scale, **options, **places)
         b.calls[-1].attention_of = site.number
 
         def backward(dy: View) -> list[Gradient]:

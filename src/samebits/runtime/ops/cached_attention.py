@@ -28,6 +28,7 @@ def attend(
     names: tuple[str, str],
     window: int,
     sinks: Array | None = None,
+    positions: Array | None = None,
     **options: Any,
 ) -> None:
     """`names` are those of the pool's keys and values, which already hold the new tokens' own."""
@@ -42,15 +43,16 @@ def attend(
             k, v = (np.broadcast_to(x, (count, *x.shape)) for x in whole)
             rows = out[0, :count, None], q[0, :count, None], k, v
             options["sinks"] = None if sinks is None else sinks[0, :count, None]
+            options["positions"] = None if positions is None else positions[0, :count, None]
             options |= {"offsets": offsets, "spans": limits}
             pool.bound[key] = kernels.attention.bind(*rows, **options)
         pool.bound[key]()
         return
     for cache, where in pool.new:
-        positions = np.arange(where.stop - where.start, dtype=np.int32) + cache.length
-        places = cache.places(0, cache.length + len(positions))
+        at = np.arange(where.stop - where.start, dtype=np.int32) + cache.length
+        places = cache.places(0, cache.length + len(at))
         k, v = (pool.arrays[name][None, :, places].swapaxes(1, 2) for name in names)
-        spans = np.stack([positions - (window - 1), positions + 1])[:, None] if window else None
+        spans = np.stack([at - (window - 1), at + 1])[:, None] if window else None
         own = out[:, where], q[:, where], k, v
         options["sinks"] = None if sinks is None else sinks[:, where]
-        kernels.attention(*own, offsets=positions[:1], spans=spans, **options)
+        kernels.attention(*own, offsets=at[:1], spans=spans, **options)
