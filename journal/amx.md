@@ -64,7 +64,9 @@ Attention's backward pass gains 1.21 times at 512 tokens, and 1.22, 1.15 and 1.3
 
 The digests were equal. Nothing was timed against PyTorch, or on many cores.
 One comparison of steps on an AMD machine was cut short: 0.6.0 had 10.8 s once, and this kernel's commit 11.1 and 11.6.
-Here `avx512bf16` and `avx2` showed no loss in products or attention, in bfloat16 or int8. That should be timed again on Zen.
+Here `avx512bf16` and `avx2` showed no loss in products or attention, in bfloat16 or int8.
+It was timed again on Zen 3, in turn, on one layer at TP 4, and no loss showed. With rows of 2,048, 0.6.0 had steps of 5.25, 5.13 and 6.39 s, and the new code 5.76, 5.21 and 6.01.
+With rows of 1,024 they were 2.51, 2.90, 2.54 and 2.88, against 2.49, 2.62, 2.37 and 2.66. The best rates of seven products in 31 turns were from 5% lower to 3% higher. Zen 4 and 5 were not to be had.
 
 ## Each choice by itself
 

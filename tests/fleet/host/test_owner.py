@@ -41,6 +41,7 @@ JOBS = {
     "experts": lambda: job_of(
         *llama(dim=128, heads=8, kv_heads=8, experts=EXPERTS), MUON, **DELAYED
     ),
+    "int8 Muon": lambda: job_of(*llama(dim=128, ffn=256), MUON, precision="int8-max", **DELAYED),
     "lora": lambda: Job(*llama(vocab=5000), Train(steps=300, **DELAYED), MUON, lora=LoRA(rank=4)),
     "not finite": lambda: Job(Root(), ZERO_IN_SOME_ROWS, Train(9, **SKIPPING), MUON),
     "second tries": lambda: uncapped_sums.job("delay"),
