@@ -32,13 +32,18 @@ class Memory:
     def __init__(self, budget: int) -> None:
         self._budget, self.owns = budget, 0
         # One operation on a dict needs no lock.
-        self._in_memory: dict[object, int] = {}
-        self._in_files: dict[object, int] = {}
+        self._in_memory: dict[int, int] = {}
+        self._in_files: dict[int, int] = {}
         self._overdue: Future[Array] | None = None
+        self.trusts_the_disk = True
 
     @property
     def on_disk(self) -> int:
         return sum(self._in_files.copy().values())
+
+    def is_a_file(self, array: Array) -> bool:
+        """For what `empty` returned."""
+        return id(array.base) in self._in_files
 
     def sums(self, shape: tuple[int, ...]) -> Sums:
         nbytes = 4 * math.prod(shape)
@@ -62,12 +67,13 @@ class Memory:
         return _counted(recycling.empty(nbytes)[:], self._in_memory)
 
     def _in_a_file(self, nbytes: int) -> Array | None:
-        """None if the disk hangs, and memory can do without it."""
+        """None if the disk hangs or spoils files, and memory can do without it."""
 
         def fits_in_memory() -> bool:
             return machine.available_memory() > nbytes + SPARE_BYTES
 
-        if (overdue := self._overdue) and not overdue.done() and fits_in_memory():
+        hangs = (overdue := self._overdue) and not overdue.done()
+        if (hangs or not self.trusts_the_disk) and fits_in_memory():
             return None
         self._overdue = None
         made = local_disk.aside(lambda: disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0])
@@ -82,7 +88,7 @@ class Memory:
         return self._budget - (PLAIN_TOTALS + CODED_TOTALS) * self.owns - in_states
 
 
-def _counted(array: Array, sizes: dict[object, int]) -> Array:
-    sizes[key := object()] = array.nbytes
+def _counted(array: Array, sizes: dict[int, int]) -> Array:
+    sizes[key := id(array.base)] = array.nbytes
     weakref.finalize(array.base, sizes.pop, key)
     return array

@@ -23,6 +23,7 @@ from samebits.fleet.host.memory import Memory
 from samebits.fleet.host.saved_totals import LEAVES_A_HOST, SavedTotals
 from samebits.fleet.host.serving import Reply, WeightServer
 from samebits.fleet.host.state import State
+from samebits.fleet.host.state_files import StateFiles
 from samebits.fleet.host.totals import ChangedFrame, Total
 from samebits.fleet.host.update import Updater
 from samebits.fleet.host.workers import UPDATE, Workers
@@ -82,7 +83,8 @@ class OwnedShard:
         self._unsaved: dict[int, State] = {}
         self._written: dict[tuple[int, int], Files] = {}  # by step and generation
         self._busy: set[str] = set()
-        self._server = WeightServer(shared.workers)
+        self._files = StateFiles(shared.workers, shared.memory, self._drop_states)
+        self._server = WeightServer(shared.workers, self._files)
 
     def takes_frames(self, tenure: m.Serial) -> bool:
         """Not before any earlier owner's totals, which would be lost if they overlapped its own."""
@@ -141,7 +143,8 @@ class OwnedShard:
         self.handed = self._unsaved | {self._state.step: self._state}
         states, totals = list(self.handed.values()), list(self._totals.values())
         work = partial(acquire.hand_over, states, totals, self._shared.memory)
-        self._workers.then(self._workers.hand_overs.submit(work), lambda answer: reply(*answer))
+        future = self._workers.hand_overs.submit(work)
+        self._files.then(future, lambda answer: reply(*answer), partial(reply, t.Done(), ()))
 
     def serve_state(self, request: t.FetchState, reply: Reply) -> None:
         if state := self.handed.get(request.step):
@@ -173,8 +176,19 @@ class OwnedShard:
             then(result)
             self.advance()
 
+        def failed() -> None:
+            self._busy.discard(name)
+            self.advance()
+
         self._busy.add(name)
-        self._workers.then(future, finished)
+        self._files.then(future, finished, failed)
+
+    def _drop_states(self) -> None:
+        """What the leader has heard of them still holds, since a rebuild gives the same bits."""
+        self._state = self._prepared = None
+        self._unsaved, self.handed = {}, {}
+        self._server = WeightServer(self._workers, self._files)
+        self.advance()
 
     def _total(self, id: m.TryId) -> Total | None:
         shared = self._shared

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from samebits.fleet import weight_coding
 from samebits.fleet.host.state import State
+from samebits.fleet.host.state_files import StateFiles
 from samebits.fleet.host.workers import Workers
 from samebits.fleet.transfers import Answer, FetchWeights, Later, Weights
 from samebits.store.backends.files import Buffer
@@ -22,8 +23,8 @@ class _Difference(NamedTuple):
 class WeightServer:
     """One shard's. It keeps each difference until the step that it leads to is committed."""
 
-    def __init__(self, workers: Workers) -> None:
-        self._workers = workers
+    def __init__(self, workers: Workers, files: StateFiles) -> None:
+        self._workers, self._files = workers, files
         self._differences: dict[tuple[int, int], _Difference] = {}
 
     def forget_through(self, step: int) -> None:
@@ -41,7 +42,7 @@ class WeightServer:
         if since is None or not (payload := self._difference(state, step, since)):
             rows = partial(state.reads, step - state.step - 1)
             since, payload = None, self._workers.answers.submit(lambda: weight_coding.whole(rows()))
-        self._workers.then(payload, partial(reply, Weights(since)))
+        self._files.then(payload, partial(reply, Weights(since)), partial(reply, Later(), ()))
 
     def _difference(self, state: State, step: int, since: int) -> Future[list[Buffer]] | None:
         old, new = since - state.step - 1, step - state.step - 1

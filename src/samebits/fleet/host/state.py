@@ -15,7 +15,7 @@ from xxhash import xxh3_64
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
-from samebits.errors import Diverged
+from samebits.errors import Diverged, SamebitsError, Unavailable
 from samebits.fleet import hashes, weight_coding
 from samebits.fleet.host.memory import Memory
 from samebits.fleet.messages import Hashes
@@ -33,6 +33,10 @@ from samebits.zero.working_copy import check_rounding
 # have to wait for the interpreter's lock.
 STRETCH_VALUES = 24 * BLOCK_ELEMENTS
 UNHASHED = Hashes(b"", (b"", b""))
+
+
+class FileChanged(Unavailable):
+    """A state's file is not as it was written. That casts no doubt on what its host computed."""
 
 
 def stretches_of(shard: StateShard) -> list[BlockRun]:
@@ -55,6 +59,7 @@ class State:
         shapes = optimizer.state_shapes(spec, shard.info, shard.shape[0])
         *ends, values = accumulate(map(math.prod, shapes))
         self.data = memory.empty(4 * values)
+        self._has_a_file = memory.is_a_file(self.data)
         flat = np.split(self.data.view(np.float32), ends)
         self.arrays = [each.reshape(shape) for each, shape in zip(flat, shapes, strict=True)]
         self.stretches = stretches_of(shard)
@@ -127,7 +132,9 @@ class State:
         shape, info = self.shard.shape, self.shard.info
         if not info.downcast:
             return self._weights(self.arrays, later)
-        weights = self._memory.empty(2 * self.shard.size).view(info.copy_dtype).reshape(shape)
+        room = self._memory.empty(2 * self.shard.size)
+        self._has_a_file |= self._memory.is_a_file(room)
+        weights = room.view(info.copy_dtype).reshape(shape)
         for rows, some in zip(weight_coding.runs(shape), self.reads_by_run(later), strict=True):
             weights[rows] = some
         return weights
@@ -147,11 +154,17 @@ class State:
         rows = self.rows_of(stretch)
         return [array[rows] for array in self.arrays]
 
-    def _changed(self, where: str) -> Diverged:
+    def _changed(self, where: str) -> SamebitsError:
+        if self._has_a_file:
+            return FileChanged(
+                f"This host's state of {self.shard.info.name} changed in its file on the local "
+                f"disk{where}. No committed step or checkpoint holds the change. Test that disk, "
+                "or set TMPDIR to a folder on another."
+            )
         return Diverged(
             f"This host's master weights or moments of {self.shard.info.name} changed in memory "
             f"after they were written{where}. No committed step or checkpoint holds the change. "
-            "Test that host's memory, and its disk if states spill there. Then resume."
+            "Test that host's memory, then resume."
         )
 
 
