@@ -395,17 +395,31 @@ def exp2(x):
 
 def int8_attention(q, k, v, scale):
     """int8-attention.md: the forward pass."""
-    c, size = scale * 1.442695, abs(v).max(-1, keepdims=True)
-    n = fma(v * (1 / np.maximum(size, 2**-64)), 127, 12582912) - 12582912
-    s = np.where(np.tri(data.seq, dtype=bool), int8_chain(q, k.mT), -np.inf)
-    peak, total, sums = top(s[..., :128]), 0, 0
-    for band in (slice(j, j + 128) for j in range(0, data.seq, 128)):
-        old, peak = peak, np.maximum(peak, top(s[..., band]))
-        shrink, e = exp2((old - peak) * c), exp2((s[..., band] - peak) * c)
-        total = np.add.accumulate(np.concatenate([total * shrink, e], -1), -1)[..., -1:]
-        p, p_scale = unrotated(e * size.mT[..., band])
-        dots = p.astype(int) @ n[..., band, :].astype(int)
-        sums = fma(dots, p_scale * 0.007874016, sums * shrink)
+    c, seen = scale * 1.442695, np.tri(data.seq, dtype=bool)
+    peak, total, sums = -np.finfo(f32).max, f32(0), np.zeros_like(q)
+
+    def left_to_right(x):
+        return np.add.accumulate(x, -1)[..., -1:]
+
+    def centred(x):
+        centre = bf(left_to_right(x.mT).mT * f32(1 / 128))
+        return centre, bf(x - centre)
+
+    for j in range(0, data.seq, 128):
+        keys, values = k[..., j : j + 128, :], v[..., j : j + 128, :]
+        (kc, kr), (vc, vr) = centred(keys), centred(values)
+        whole = np.arange(data.seq)[:, None] >= j + 128
+        s = np.where(whole, int8_chain(q, kr.mT, chain(q, kc.mT)), chain(q, keys.mT))
+        s = np.where(seen[:, j : j + 128], s, -np.inf)
+        old, peak = peak, np.maximum(peak, top(s))
+        shrink, e = exp2((old - peak) * c), exp2((s - peak) * c)
+        total, sums = total * shrink + left_to_right(e), sums * shrink
+        size = abs(vr).max(-1, keepdims=True)
+        n = fma(vr * (1 / np.maximum(size, 2**-64)), 127, 12582912) - 12582912
+        p, p_scale = unrotated(e * size.mT)
+        dots = p.astype(int) @ n.astype(int)
+        quantized = fma(dots, p_scale * 0.007874016, fma(left_to_right(e), vc, sums))
+        sums = np.where(whole, quantized, chain(e, values, sums))
     return sums * (1 / total) + 0
 
 

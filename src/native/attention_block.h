@@ -16,6 +16,7 @@ enum {
     SOON = 3 * TILE_ROWS,  // and are asked for so many keys ahead
 };
 enum { OUT, QUERY, KEY, VALUE, SEEDS, STARTS, STOPS, VISIBLE, SINKS, OFFSETS, POSITIONS }; // arrays
+enum { KEPT_BANDS = POSITIONS + 1, STAMPS };
 enum { D_KEY = OFFSETS, D_VALUE, D_OUT, D_SINKS };
 
 #define QUERIES(j) UNROLLED(j, TILE_VECTORS) // a Line has a value for each query of a block

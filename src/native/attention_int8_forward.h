@@ -1,20 +1,21 @@
-// Attention's forward pass with both products in integers.
+// Attention's forward pass with most of both products in integers.
 // arithmetic/int8_attention.py states the order.
 //
 // Documents are taken one at a time, and bands are counted from a document's start. A query goes
-// through its bands once, and scales its sums down whenever its top score rises. Keys and values
-// have their own scales, so nothing that a query doesn't see can move its result.
+// through its bands once, and scales its sums down whenever its top score rises. It takes a band in
+// integers only if it sees all of it, so nothing that a query doesn't see can move its result.
 #pragma once
 #include "attention_step.h"
-#include "bands.h"
-#include "panels.h"
+#include "forward_bands.h"
 
 // A block of queries, and their softmax so far.
 typedef struct {
     Head head;
     Sight sight;
     Line top, total;
-    float *queries;
+    Operand given;
+    float *queries, *integers; // a panel in bfloat16, and one that is made when a band needs it
+    int has_integers;
     Line *sums; // a line for each feature
 } Attending;
 
@@ -23,73 +24,45 @@ typedef struct {
     long b, origin, offset; // its sequence, its first key, and the position of the call's query 0
     long first, last;       // its queries are from the first up to the last
     long from, to;          // they see only these keys. `from` begins a band.
-    long features[2], pitch, token_words;
-    float *keys, *values, *sizes, *room;
+    long features[2];
+    Bands bands;
     Attending block[BAND_TOKENS / BLOCK]; // these share each band while it is in the cache
 } Document;
 
-INLINE uintptr_t lay_out_document(Document *doc, uintptr_t at) {
-    const long bands = ceil_div(doc->to - doc->from, BAND_TOKENS);
-    doc->keys = carve(&at, bands * BAND_TOKENS * doc->token_words);
-    doc->values = carve(&at, bands * doc->pitch * BAND_WORDS);
-    doc->sizes = carve(&at, bands * BAND_TOKENS);
-    doc->room = carve(&at, INT8_ROOM);
+// Some of a block's queries. A true lane has all of its bits set.
+typedef struct {
+    Mask at[TILE_VECTORS];
+} Lanes;
+
+INLINE long own_slots(const Document *doc, const Job *job) {
+    return job->array[KEPT_BANDS].at ? 0 : (doc->to - doc->from) / BAND_TOKENS;
+}
+
+INLINE uintptr_t lay_out_document(Document *doc, const Job *job, uintptr_t at) {
+    Bands *const bands = &doc->bands;
+    at = lay_out_bands(bands, at);
+    bands->slots = carve(&at, own_slots(doc, job) * bands->band_words);
+    bands->stamps = carve(&at, round_up(own_slots(doc, job), 16));
     for (Attending *x = doc->block; x < doc->block + BAND_TOKENS / BLOCK; x++) {
-        x->queries = carve(&at, BLOCK * doc->token_words);
-        x->sums = carve(&at, doc->pitch * BLOCK);
+        x->queries = carve(&at, stride_for(doc->features[0], BLOCK));
+        x->integers = carve(&at, BLOCK * bands->token_words);
+        x->sums = carve(&at, (bands->pitch[1] + TILE_ROWS) * BLOCK);
     }
     return at;
 }
 
-INLINE Row token_of(Operand x, long token, int is_there) {
-    return (Row){x.at + token * x.line_step, is_there ? x.depth : 0, x.half};
-}
-
-// The largest magnitude of each of LANES tokens.
-INLINE Floats sizes_of(Operand x, long first) {
-    Floats tops[LANES];
-    UNROLLED(t, LANES) {
-        const Row row = token_of(x, first + t, first + t < x.width);
-        Words top = {0};
-        VECTORS(i, row.size) {
-            prefetch(columns(row, i, 0).at + SOON * x.line_step);
-            top = wider(top, (Words)absolute(words_along(row, i, BF16)));
-        }
-        tops[t] = (Floats)top;
+static void begin_keys(Document *doc, const Job *job, long key_head) {
+    Bands *const bands = &doc->bands;
+    const Array *kept = &job->array[KEPT_BANDS], *stamps = &job->array[STAMPS];
+    UNROLLED(n, 2) bands->of[n] = positions(&job->array[KEY + n], doc->b, key_head, 0, doc->to);
+    bands->plain_first = -1;
+    bands->first_slot = kept->at ? 0 : doc->from / BAND_TOKENS;
+    bands->slot_words = kept->at ? kept->step[1] / 4 : bands->band_words;
+    if (kept->at) {
+        bands->slots = (float *)(kept->at + key_head * kept->step[0]);
+        bands->stamps = (int32_t *)(stamps->at + key_head * stamps->step[0]);
     }
-    transpose(tops);
-    UNROLLED(t, LANES) tops[0] = (Floats)wider((Words)tops[0], (Words)tops[t]);
-    return tops[0];
-}
-
-// Quantizes a band of values, each over its own size. One that isn't finite becomes zeros, and
-// its key's scale NaN, which reaches only the queries that see it.
-static void pack_values(const Document *doc, long first, Operand x) {
-    const long count = round_up(x.width, SKIPPED);
-    float *const sizes = doc->sizes + first, factors[BAND_TOKENS];
-    VECTORS(t, count) *(Floats *)(sizes + t) = sizes_of(x, t);
-    for (long t = 0; t < count; t++) {
-        factors[t] = t < x.width ? 1 / GREATER(sizes[t], 0x1p-64f) : 0;
-        if (sizes[t] <= FLT_MAX) continue;
-        sizes[t] = factors[t] = 0;
-        doc->keys[(first + t - t % INT8_ROWS) * doc->token_words + t % INT8_ROWS] = NAN;
-    }
-    VECTORS(i, x.depth) {
-        Floats values[BAND_TOKENS];
-        for (long t = 0; t < count; t++)
-            values[t] = factors[t] ? words_along(token_of(x, t, 1), i, BF16) * factors[t] : splat(0);
-        float *to = doc->values + first / BAND_TOKENS * doc->pitch * BAND_WORDS;
-        quantize_lanes(to, i, values, (Words)splat(1), count, 0);
-    }
-}
-
-static void pack_document(const Document *doc, const Job *job, long key_head) {
-    const Operand keys = positions(&job->array[KEY], doc->b, key_head, doc->from, doc->to - doc->from);
-    pack_slice(doc->keys, INT8_ROWS * doc->token_words, keys, 0, INT8, doc->room);
-    for (long at = doc->from; at < doc->to; at += BAND_TOKENS) {
-        const long count = min(BAND_TOKENS, doc->to - at);
-        pack_values(doc, at - doc->from, positions(&job->array[VALUE], doc->b, key_head, at, count));
-    }
+    memset(bands->stamps, 0, 4 * own_slots(doc, job));
 }
 
 // Raises each query's top to that of some scores, and scales its sums down to match.
@@ -107,41 +80,111 @@ INLINE void raise_top(Attending *x, const Line *scores, long count, long feature
     }
 }
 
-// Takes a block of queries through the band that begins with key `first`.
-static void attend_band(const Document *doc, Attending *x, long first) {
-    static const Line zeros;
-    const long to = end_of_sight(&x->head, first), from = start_of_sight(&x->head, first);
-    if (from >= to) return;
-    const long at = first - doc->from;
-    Line scores[BAND_TOKENS + TILE_ROWS], panel[BAND_WORDS];
-    sum_over_features(scores + from, &zeros, doc->keys + (at + from) * doc->token_words,
-                      doc->token_words, x->queries, to - from, doc->features[0], NULL);
-    for (long key = from; key < to; key += TILE_ROWS)
-        if (!in_full_sight(&x->sight, first + key))
-            hide(scores + key, &x->sight, first + key, x->head.to, -INFINITY);
-    raise_top(x, scores + from, to - from, doc->features[1]);
+// Hides some scores from all but the `chosen` queries.
+INLINE void hide_from_others(Line *scores, long count, const Lanes *chosen) {
+    for (long key = 0; key < count; key++) QUERIES(j) {
+        const Mask others = ~chosen->at[j] & (Mask)splat(-INFINITY);
+        scores[key].at[j] = (Floats)((chosen->at[j] & (Mask)scores[key].at[j]) | others);
+    }
+}
 
-    const float *sizes = doc->sizes + at, scale = x->head.scale;
+// Takes a block's queries, or only those `chosen`, through a band in integers.
+static void attend_whole(const Document *doc, Attending *x, Band band, long first,
+                         const Lanes *chosen) {
+    const long words = doc->bands.token_words;
+    if (!x->has_integers) pack_slice(x->integers, BLOCK * words, x->given, 1, INT8, doc->bands.room);
+    x->has_integers = 1;
+    Line scores[BAND_TOKENS], panel[BAND_WORDS], of_centre;
+    Panels centre = {band.centres[0], x->queries, 1, 0, 1};
+    micro_kernel(&of_centre, NULL, &centre, words_for(doc->features[0], mode_of(1)), mode_of(1));
+    sum_over_features(scores, &of_centre, band.keys, words, x->integers, BAND_TOKENS,
+                      doc->features[0], NULL);
+    if (chosen) hide_from_others(scores, BAND_TOKENS, chosen);
+    raise_top(x, scores, BAND_TOKENS, doc->features[1]);
+
+    const float scale = x->head.scale;
     const Line top = x->top;
-    Line total = x->total;
+    Line sum = {0}, kept_sum = {0};
     Floats p[TILE_VECTORS][BAND_TOKENS];
     Words largest[TILE_VECTORS] = {0};
-    QUERIES(j) memset(p[j], 0, from * sizeof(Floats));
-    for (long key = from; key < to; key += 2) {
-        Line pair[2];
+    for (long key = 0; key < BAND_TOKENS; key += 2) {
+        Line e[2];
         CELLS(i, j, 2) {
-            const Floats e = rough_exp2((scores[key + i].at[j] - top.at[j]) * scale);
-            total.at[j] += e;
-            pair[i].at[j] = e * sizes[key + i];
+            e[i].at[j] = rough_exp2((scores[key + i].at[j] - top.at[j]) * scale);
+            sum.at[j] += e[i].at[j];
         }
-        drop(x->head, pair, first + key, 2);
-        CELLS(i, j, 2) p[j][key + i] = pair[i].at[j];
-        QUERIES(j) largest[j] = wider(largest[j], larger(pair[0].at[j], pair[1].at[j]));
+        drop(x->head, e, first + key, 2);
+        if (x->head.seed) CELLS(i, j, 2) kept_sum.at[j] += e[i].at[j];
+        CELLS(i, j, 2) p[j][key + i] = e[i].at[j] *= band.sizes[key + i];
+        QUERIES(j) largest[j] = wider(largest[j], larger(e[0].at[j], e[1].at[j]));
     }
-    x->total = total;
-    QUERIES(j) quantize_lanes(panel, j * LANES, p[j], largest[j], to, 1);
-    add_block(x->sums, NULL, doc->values + at / BAND_TOKENS * doc->pitch * BAND_WORDS, BAND_STRIDE,
-              (float *)panel, doc->features[1], int8_words(to), NULL);
+    QUERIES(j) x->total.at[j] += sum.at[j];
+    if (!x->head.seed) kept_sum = sum;
+    Line *const sums = x->sums;
+    for (long i = 0; i < doc->features[1]; i++)
+        QUERIES(j) sums[i].at[j] = fmadd(splat(band.centres[1][i]), kept_sum.at[j], sums[i].at[j]);
+    QUERIES(j) quantize_lanes(panel, j * LANES, p[j], largest[j], BAND_TOKENS, 1);
+    add_block(sums, NULL, band.values, BAND_STRIDE, (float *)panel, doc->features[1],
+              int8_words(BAND_TOKENS), NULL);
+}
+
+// The same in chains of FMAs, over what each query sees.
+static __attribute__((noinline)) void attend_part(Document *doc, Attending *x, long first,
+                                                  const Lanes *chosen) {
+    const long from = max(x->head.from - first, 0) / TILE_ROWS * TILE_ROWS;
+    const long count = min(x->head.to - first, BAND_TOKENS) - from;
+    Bands *const bands = &doc->bands;
+    copy_band(bands, first);
+    first += from;
+    Line scores[BAND_TOKENS + TILE_ROWS], tile[TILE_ROWS];
+    for (long key = 0, stride = plain_stride(bands, 0); key < count; key += TILE_ROWS) {
+        Panels p = {bands->plain[0] + (from + key) * stride, x->queries, TILE_ROWS, stride, 1};
+        micro_kernel(tile, NULL, &p, words_for(doc->features[0], mode_of(1)), mode_of(1));
+        CELLS(i, j, TILE_ROWS) scores[key + i].at[j] = tile[i].at[j];
+        if (!in_full_sight(&x->sight, first + key))
+            hide(scores + key, &x->sight, first + key, x->head.to, -INFINITY);
+    }
+    if (chosen) hide_from_others(scores, round_up(count, 2), chosen);
+    raise_top(x, scores, count, doc->features[1]);
+
+    const float scale = x->head.scale;
+    const Line top = x->top;
+    Line sum = {0};
+    for (long key = 0; key < count; key++) {
+        QUERIES(j) {
+            scores[key].at[j] = rough_exp2((scores[key].at[j] - top.at[j]) * scale);
+            sum.at[j] += scores[key].at[j];
+        }
+        drop(x->head, scores + key, first + key, 1);
+    }
+    QUERIES(j) x->total.at[j] += sum.at[j];
+    for (long at = 0, stride = plain_stride(bands, 1); at < doc->features[1]; at += TILE_ROWS) {
+        Panels p = {bands->plain[1] + from * stride + at, (float *)scores, TILE_ROWS, 1, stride};
+        micro_kernel(tile, x->sums + at, &p, count, AS_IS);
+        CELLS(i, j, TILE_ROWS) x->sums[at + i].at[j] = tile[i].at[j];
+    }
+}
+
+// Takes a block of queries through the band that begins with key `first`. Those that see all of it,
+// and the key after it, take it in integers.
+static void attend_band(Document *doc, Attending *x, long first) {
+    const Sight *sight = &x->sight;
+    const int32_t start = first, next = first + BAND_TOKENS;
+    if (max(x->head.from, start) >= min(x->head.to, next)) return;
+    int any = x->head.from <= start && x->head.to > next;
+    for (long key = start; any && sight->visible.at && key <= next; key++) any = !hidden(sight, key);
+    Band band;
+    if (!any || !find_band(&doc->bands, first, &band)) {
+        attend_part(doc, x, first, NULL);
+    } else if (sight->all_from <= start && sight->all_to > next) {
+        attend_whole(doc, x, band, first, NULL);
+    } else {
+        Lanes chosen;
+        QUERIES(j) chosen.at[j] = (sight->start.at[j] <= start) & (sight->stop.at[j] > next);
+        attend_whole(doc, x, band, first, &chosen);
+        QUERIES(j) chosen.at[j] = ~chosen.at[j];
+        attend_part(doc, x, first, &chosen);
+    }
 }
 
 // Begins a block of `count` queries from the `first`, which are at so many `places` of the row.
@@ -157,9 +200,10 @@ static void begin_block(const Document *doc, Attending *x, const Job *job, long 
         .origin = doc->origin,
     };
     aim(&x->head, &x->sight, job, doc->b, first, places, doc->to);
-    const Operand q = positions(&job->array[QUERY], doc->b, h, first, count);
-    pack_slice(x->queries, BLOCK * doc->token_words, q, 1, INT8, doc->room);
-    memset(x->sums, 0, doc->pitch * sizeof(Line));
+    x->given = positions(&job->array[QUERY], doc->b, h, first, count);
+    x->has_integers = 0;
+    pack_b_panels(x->queries, 0, x->given, mode_of(1));
+    memset(x->sums, 0, (doc->bands.pitch[1] + TILE_ROWS) * sizeof(Line));
     Line sinks;
     QUERIES(j) sinks.at[j] = splat(-INFINITY);
     if (job->array[SINKS].at) move_lanes(&sinks, &job->array[SINKS], doc->b, h, first, count, 0);
@@ -226,12 +270,12 @@ static void find_document(Document *doc, const Job *job) {
 static int attend_document(Document *doc, const Job *job, int is_step) {
     const long group = job->integer[GROUP];
     const long first_head = job->integer[FIRST_HEAD] + job->start['H' - 'A'];
-    void *memory = scratch(lay_out_document(doc, 0));
+    void *memory = scratch(lay_out_document(doc, job, 0));
     if (!memory) return -1;
-    lay_out_document(doc, (uintptr_t)memory);
+    lay_out_document(doc, job, (uintptr_t)memory);
     for (long h = 0, heads = 1; h < SIZE('H'); h += heads) {
         const long nth = (first_head + h) % group;
-        if (h == 0 || nth == 0) pack_document(doc, job, (first_head + h) / group);
+        if (h == 0 || nth == 0) begin_keys(doc, job, (first_head + h) / group);
         if (is_step) heads = min(min(group - nth, SIZE('H') - h), BLOCK);
         for (long t = doc->first; t < doc->last; t += BAND_TOKENS)
             attend_queries(doc, job, h, t, is_step ? heads : min(BAND_TOKENS, doc->last - t), is_step);
@@ -240,17 +284,18 @@ static int attend_document(Document *doc, const Job *job, int is_step) {
 }
 
 static int attention_int8(const Job *given) {
-    Array arrays[POSITIONS + 1];
+    Array arrays[STAMPS + 1];
     Job own = *given, *const job = &own;
     own.array = memcpy(arrays, given->array, sizeof arrays);
     // With one new token, a block's lanes are the heads that share its keys.
     const int by_head[] = {OUT, QUERY, SINKS};
     if (is_step(job)) UNROLLED(i, 3) arrays[by_head[i]].step[1] = arrays[by_head[i]].step[2];
-    Document doc = {
-        .features = {SIZE('D'), SIZE('E')},
-        .pitch = round_up(SIZE('E'), max(INT8_ROWS, 16)),
-        .token_words = int8_words(SIZE('D')),
-    };
+    Document doc = {.features = {SIZE('D'), SIZE('E')}, .bands.token_words = int8_words(SIZE('D'))};
+    UNROLLED(n, 2) doc.bands.pitch[n] = round_up(doc.features[n], 32);
+    uintptr_t band_bytes = 0;
+    band_at(&doc.bands, &band_bytes);
+    doc.bands.band_words = band_bytes / 4;
+    if (arrays[KEPT_BANDS].at && SIZE('W') < doc.bands.band_words) return -1;
     for (doc.b = 0; doc.b < SIZE('B'); doc.b++) {
         doc.offset = arrays[OFFSETS].at ? index_at(&arrays[OFFSETS], doc.b) : 0;
         for (doc.first = 0; doc.first < SIZE('T'); doc.first = doc.last) {

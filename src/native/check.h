@@ -99,6 +99,12 @@ static const char *check_values(int kernel, const Job *job) {
         NEED(n[FIRST_HEAD] + SIZE('H') <= n[GROUP] * SIZE('G'), "a query head has no key head");
         if (kernel == KERNEL_attention && n[CAUSAL])
             NEED(spare_keys >= 0 && all_within(&job->array[9], spare_keys), "past the last key");
+        const Array *bands = job->array + 11;
+        if (kernel == KERNEL_attention && bands->at) {
+            NEED(bands[1].at && SIZE('N') >= SIZE('S') / 128, "a band has no slot or no stamp");
+            NEED(((uintptr_t)bands->at | bands->step[0] | bands->step[1]) % 64 == 0,
+                 "the bands must be aligned to 64 bytes");
+        }
     } else if (kernel == KERNEL_delta_rule || kernel == KERNEL_delta_rule_backward) {
         NEED(SIZE('R') && SIZE('W') % SIZE('R') == 0, "the value heads don't divide the values");
         NEED(SIZE('Z') < 0 || SIZE('Z') == SIZE('K') * (SIZE('W') / SIZE('R')),

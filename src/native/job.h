@@ -46,7 +46,7 @@ typedef struct {
     X(norm_backward, "!x:RC !f:RC f:RC x:RC f:C ?f:RC", 1, 1, "R")                                 \
     X(rotary, "!x:RHD f:RHD f:PE f:PE ~i:R", 1, 0, "R")                                            \
     X(attention, "!x:BTHE x:BTHD x:BSGD x:BSGE ?~i:BH ?~i:BT ?~i:BT ?~i:BS ?f:BTH "               \
-                 "?~i:B ?~i:BT", 5, 2, "BH")                                                       \
+                 "?~i:B ?~i:BT !?f:GNW !?i:GN", 5, 2, "BH")                                        \
     X(attention_backward, "!x:BTHD x:BTHD x:BTGD x:BTGE ?~i:BH ?~i:BT ?~i:BT ?~i:BT "              \
                           "?f:BTH !x:BTHD !x:BTHE x:BTHE !?f:BTH", 5, 2, "BH")                     \
     X(causal_conv, "!f:BTC f:BTC f:WC ~i:BT", 0, 0, "BC")                                          \

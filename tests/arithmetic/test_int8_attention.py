@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from samebits.arithmetic import kernels
+from samebits.arithmetic.int8_attention import band_words
 from samebits.arithmetic.precision import Format
+from samebits.system import pages
 from tests.arithmetic.test_attention_masks import H, inputs
 
 
@@ -87,3 +89,39 @@ def test_a_value_that_is_not_finite_reaches_just_the_queries_that_see_it():
     expected = attended(q, k, v, spans=window)
     v[:, 150, :, 7], expected[:, 150:200] = np.inf, np.nan
     assert np.array_equal(attended(q, k, v, spans=window), expected, equal_nan=True)
+
+
+def forward_error(q, k, v):
+    """Against bfloat16, and relative to what the values' offset leaves of the result."""
+    expected = attended(q, k, v, Format.BF16)
+    varying = expected - expected.mean(1, keepdims=True)
+    return np.linalg.norm(attended(q, k, v) - expected) / np.linalg.norm(varying)
+
+
+def test_keys_that_share_a_large_offset_lose_no_accuracy_in_the_forward_pass():
+    q, k, v, _ = inputs(np.random.default_rng(0), 64, 500)
+    k[..., [5, 37]] += 200
+    assert forward_error(q, k, v) < 0.025
+
+
+def test_probabilities_that_round_to_zero_keep_the_offset_of_their_values():
+    q, k, v, _ = inputs(np.random.default_rng(0), 64, 500)
+    q[..., 0], k[..., 0] = 8, 0
+    k[:, 0, :, 0] = 7
+    assert forward_error(q, k, v + 3) < 0.06
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_kept_bands_change_no_bit_and_are_read_in_place_of_their_tokens(threads):
+    q, k, v, _ = (x[:1] for x in inputs(np.random.default_rng(0), 40, 400))
+    slots = pages.zeros(4 * 3 * band_words(40, 40)).view(np.float32).reshape(1, 3, -1)
+    bands = slots, np.zeros((1, 3), np.int32)
+    for isa in kernels.instruction_sets():
+        kernels.configure(isa, threads)
+        expected, bands[1][:] = attended(q, k, v), 0
+        for at in (5, 127, 128, 129, 256, 399):
+            found = attended(q[:, at : at + 1], k, v, offsets=np.int32([at]), bands=bands)
+            assert found.tobytes() == expected[:, at].tobytes()
+        lost = np.where(np.arange(400)[:, None, None] < 384, np.float32(np.nan), k)
+        found = attended(q[:, 399:], lost, v, offsets=np.int32([399]), bands=bands)
+        assert found.tobytes() == expected[:, 399].tobytes()

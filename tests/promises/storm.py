@@ -39,7 +39,7 @@ PLANTED = ("long_steps", "very_long_steps", "upload_turns")
 PLANTED += ("tight_saves", "held_directions", "shaky_mount", "stateless_joiners")
 PLANTED += ("old_authors", "forgotten_hosts", "skipped_padding", "long_evaluations")
 PLANTED += ("lean_shapes", "wrong_clocks", "dear_updates", "slow_store", "unhurried")
-CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
+CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full", "int8_max")
 CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups", "two_stages", "unequal_hosts")
 MEMBERS = ("host", "twin", "bad", "finisher", "misfit", "small")
 PROBES = {
@@ -95,8 +95,9 @@ class Storm(Recorder):
             self.settings.pop("checkpoint.seconds", None)
         if "overlapping_saves" in self.conditions:  # With `tight_saves`, one is always under way.
             self.settings["checkpoint.every"] = 1
-        if "int8_full" in self.conditions:
-            text = re.sub('precision = ".*"', 'precision = "int8-full"', self.config.read_text())
+        for name in {"int8_full", "int8_max"}.intersection(self.conditions):
+            line = f'precision = "{name.replace("_", "-")}"'
+            text = re.sub('precision = ".*"', line, self.config.read_text())
             self.config.write_text(text)
             self.events[0]["config"] = text
         with ExitStack() as stack:

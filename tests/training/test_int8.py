@@ -7,7 +7,10 @@ import pytest
 
 from samebits import Optimizer, nn
 from samebits.arithmetic.precision import Format
+from samebits.calls.group import Alone
+from samebits.models.llama import ExpertsConfig
 from samebits.reference.trainer import Reference
+from samebits.runtime.decoder import Decoder
 from tests.nn import harness
 from tests.runtime.slots import Slots
 from tests.training.harness import job_of, layout_of, llama, reference, sharded
@@ -104,3 +107,50 @@ def test_decoded_logits_equal_the_training_forward_pass(tp, precision):
             assert logits.tobytes() == whole[:, stop - 1].tobytes()
 
     harness.on_members(tp, decode)
+
+
+@cache
+def long_job():
+    """Its queries see whole bands, and parts of them at the edges of windows and documents."""
+    experts = ExpertsConfig(count=4, choices=2, ffn=48)
+    sizes = {"dim": 48, "heads": 6, "kv_heads": 2, "head_dim": 20, "layers": 2}
+    model, _ = llama(**sizes, qkv_bias=True, window=200, experts=experts)
+    rows = harness.token_batch(10, 330, 257)
+    at, numbers = np.arange(330), np.arange(10)[:, None]
+    rows |= {"documents": np.int32(at > 17 * numbers), "mask": at < 330 - 19 * numbers}
+    return job_of(model, rows, Optimizer("muon"), batch=3, precision="int8-max", max_tp=6)
+
+
+@pytest.mark.slow
+def test_long_rows_in_int8_max_equal_the_reference():
+    wanted = reference(long_job(), 2)
+    plain = Reference(long_job(), plain=True)
+    assert plain.step().digest == wanted.steps[0][3]
+    for layout in LAYOUTS[0], LAYOUTS[3], LAYOUTS[5]:
+        assert sharded(long_job(), layout, range(1, 3)) == wanted
+
+
+@pytest.mark.parametrize("window", [{}, {"window": 140}], ids=["causal", "window"])
+def test_a_decoder_keeps_no_band_of_tokens_that_are_gone(window):
+    model, _ = llama(dim=32, heads=2, kv_heads=1, head_dim=16, **window)
+    batch = harness.token_batch(4, 300, 257)
+    graph = harness.trace(model, batch, precision="int8-max", max_tp=1)
+    copies = harness.working_copies(graph, harness.random_weights(graph))
+    whole = harness.predict(graph, copies, batch).reshape(4, 300, -1)
+    decoder = Decoder(graph, Alone(), copies, {})
+
+    def check(caches, rows):
+        for stop in (127, 255, 298):
+            work = list(zip(caches, batch["inputs"][rows], strict=True))
+            decoder.fill([(cache, tokens[cache.length : stop]) for cache, tokens in work])
+            for at in (stop, stop + 1):
+                (logits,) = decoder.logits([(cache, tokens[at : at + 1]) for cache, tokens in work])
+                assert logits.tobytes() == whole[rows, at].tobytes()
+
+    first, second = decoder.open([300, 300])
+    check([first, second], [0, 1])
+    second.length = 0
+    check([second], [2])
+    decoder.pool.close([first])
+    check(decoder.open([300]), [3])  # in the same range
+    check(decoder.open([300]), [0])  # after the pool has moved

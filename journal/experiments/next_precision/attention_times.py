@@ -9,7 +9,9 @@ import time
 import numpy as np
 
 from samebits.arithmetic import kernels
+from samebits.arithmetic.int8_attention import BAND, band_words
 from samebits.arithmetic.precision import Format
+from samebits.system import pages
 
 CASES = {  # queries, keys, the heads that share them, features, and the length of a document
     "256 tokens, heads of 64": (256, 256, 1, 64, 256),
@@ -18,6 +20,8 @@ CASES = {  # queries, keys, the heads that share them, features, and the length 
     "documents of 300": (8192, 8192, 4, 128, 300),
     "documents of 20": (8192, 8192, 4, 128, 20),
     "decoding at 2,048": (1, 2048, 4, 128, 2048),
+    "decoding at 200": (1, 200, 4, 128, 200),
+    "decoding at 1,000, a head of 64 alone": (1, 1000, 1, 64, 1000),
 }
 
 kernels.configure(*sys.argv[1:])
@@ -27,6 +31,10 @@ for name, (queries, keys, group, size, length) in CASES.items():
     q, k, v = (kernels.to_bf16(random.standard_normal(x, np.float32)) for x in shapes)
     at = np.arange(keys - queries, keys, dtype=np.int32)[None]
     options = {"offsets": at[:, 0], "spans": np.stack([at - at % length, at + 1])}
+    if queries == 1:
+        shape = 1, keys // BAND, band_words(size, size)
+        slots = pages.zeros(4 * np.prod(shape)).view(np.float32).reshape(shape)
+        options["bands"] = slots, np.zeros(shape[:2], np.int32)
     calls = {
         x: kernels.attention.bind(
             q.copy(), q, k, v, 0.1, group, 0, x, positions=at % length, **options

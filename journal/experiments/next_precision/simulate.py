@@ -109,10 +109,14 @@ class Attention(torch.autograd.Function):
     @staticmethod
     def forward(ctx, q, k, v, in_int8):
         ctx.save_for_backward(q, k, v)
-        p = probabilities(product(q, k, in_int8))
         if not in_int8:
-            return bf(p) @ v
-        return rounded(p * sizes(v).mT) @ ((v / sizes(v) * 127).round() / 127)
+            return bf(probabilities(product(q, k, False))) @ v
+        band = torch.arange(q.shape[-2], device=q.device) // BLOCK
+        whole, kc, vc = band[:, None] > band, bf(centres(k)), bf(centres(v))
+        p = probabilities(torch.where(whole, q @ kc.mT + product(q, k - kc, True), q @ k.mT))
+        rest, far = bf(v - vc), p * whole
+        units = (rest / sizes(rest) * 127).round() / 127
+        return (p - far) @ v + far @ vc + rounded(far * sizes(rest).mT) @ units
 
     @staticmethod
     def backward(ctx, dout):

@@ -57,28 +57,50 @@ def _over_tokens(a: Array, b: Array) -> Array:
     return int8.chain(a, b, np.asarray(_ZERO), rotates=False)
 
 
+def band_words(key_size: int, value_size: int) -> int:
+    """Floats that hold one head's band of the forward pass, on any instruction set."""
+    keys, values = (-(-size // 32) * 32 for size in (key_size, value_size))
+    token = keys // 2 + 2 * -(-keys // BAND)
+    return BAND * (token + 1) + values * (BAND // 2 + 3) + keys
+
+
+def _rounded_centre(x: Array) -> tuple[Array, Array]:
+    """A band's keys or values less their mean, and that mean, both in bfloat16."""
+    centre = widened(to_bf16(_sum(x.T).T * F32(1 / BAND)))
+    return widened(to_bf16(x - centre)), centre
+
+
+def _add_quantized(sums: Array, e: Array, rest: Array, centre: Array) -> Array:
+    """`sums + e @ (centre + rest)`, where each value of `rest` has a scale of its own."""
+    sizes = np.abs(rest).max(1)
+    units = rest * (1 / np.maximum(sizes, _TINY))[:, None]
+    p, p_scale = int8.quantized(e * sizes, rotates=False)
+    dots = p[:, : len(rest)] @ np.rint(units.astype(np.float64) * 127)
+    return fma(dots, p_scale * F32(0.007874016), fma(_sum(e), centre, sums))
+
+
 def _in_a_document(
     q: Array, k: Array, v: Array, scale: float, seen: Array, kept: Array, sinks: Array
 ) -> Array:
     """`forward` for queries whose document begins with the first of these keys."""
     log2_scale = F32(scale) * F32(1.442695)
-    sizes = np.abs(v).max(1)
-    is_finite = np.isfinite(sizes)
-    sizes = np.where(is_finite, sizes, _ZERO)
-    units = np.where(is_finite[:, None], v, _ZERO) * (1 / np.maximum(sizes, _TINY))[:, None]
-    integers = np.rint(units.astype(np.float64) * 127)
-
     top, sums = largest(sinks), np.zeros((len(q), v.shape[1]), F32)
     total = rough_exp2((sinks - top) * log2_scale)
-    for band in (slice(at, at + BAND) for at in range(0, len(k), BAND)):
-        scores = np.where(is_finite[band], int8.chain(q, k[band].T, np.asarray(_ZERO)), F32(np.nan))
+    for at in range(0, len(k), BAND):
+        band, values = slice(at, at + BAND), _rounded_centre(v[at : at + BAND])
+        whole = (seen[:, at : at + BAND + 1].sum(1) > BAND) & np.isfinite(values[0]).all()
+        is_finite = np.isfinite(v[band]).all(1)
+        scores = np.where(is_finite, chain(q, k[band].T), F32(np.nan))
+        if whole.any():
+            scores[whole] = _over_features(q[whole], *_rounded_centre(k[band]))
         scores = np.where(seen[:, band], scores, F32(-np.inf))
         old, top = top, largest(np.hstack([top, scores]))
         factor, e = (rough_exp2((x - top) * log2_scale) for x in (old, scores))
-        total = _sum(np.hstack([total * factor, e]))
-        p, p_scale = int8.quantized(e * sizes[band] * kept[:, band], rotates=False)
-        dots = p[:, : e.shape[1]] @ integers[band]
-        sums = fma(dots, p_scale * F32(0.007874016), sums * factor)
+        total = total * factor + _sum(e)
+        e, before = e * kept[:, band], sums * factor
+        sums = chain(e, np.where(is_finite[:, None], v[band], _ZERO), before)
+        if whole.any():
+            sums[whole] = _add_quantized(before[whole], e[whole], *values)
     return np.where(seen.any(1, keepdims=True), sums * (1 / total) + _ZERO, _ZERO)
 
 

@@ -270,6 +270,7 @@ def attention(
     visible: Array | None = None,
     sinks: Array | None = None,
     positions: Array | None = None,
+    bands: tuple[Array, Array] | None = None,
 ) -> Call:
     """Queries [B, T, H, D] against keys [B, S, G, D] and values [B, S, G, E].
 
@@ -278,10 +279,14 @@ def attention(
     It sees only the keys j from spans[0, b, t] up to spans[1, b, t] whose visible[b, j] is not 0.
     sinks[B, T, H] are the unscaled scores of one more key, which has no value.
     Only `Format.INT8` reads positions[B, T], which count from the start of each query's document.
+    If all sequences have the same k and v, it can keep their quantized `bands` for later calls, in
+    float32 [G, S // 128, `int8_attention.band_words`] with int32 stamps [G, S // 128]. The band
+    from key j on is in slot j // 128. Zero its stamps at first, and whenever its tokens change.
     """
     under, kept = oracle.dropout_rule(dropout)
     arrays = (out, q, k, v, seeds, *_limits(spans), visible, sinks, offsets, positions)
-    return _bind("attention", arrays, (group, first, operands, causal, under), (scale, kept))
+    integers = group, first, operands, causal, under
+    return _bind("attention", (*arrays, *(bands or (None, None))), integers, (scale, kept))
 
 
 @Kernel

@@ -280,6 +280,7 @@ def attention(
     visible: Array | None = None,
     sinks: Array | None = None,
     positions: Array | None = None,
+    bands: tuple[Array, Array] | None = None,
 ) -> None:
     heads = np.arange(q.shape[2])
     for b in range(len(q)):

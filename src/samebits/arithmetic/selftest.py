@@ -17,7 +17,7 @@ KNOWN = {
     "int8_products": "47e5f8dce8994879",
     "attention": "8b0b2b897044c1e3",
     "int8_attention": "a422b4e2217364dc",
-    "int8_forward": "136f47b3795b4870",
+    "int8_forward": "175d0b59e230d19d",
     "recurrences": "ad4dd9afa39db4d7",
     "rows": "ad996d008b010a4b",
     "integer_sums": "3c7537ff79f34385",
@@ -64,8 +64,8 @@ def _int8_attention() -> Iterator[Array]:
 
 
 def _int8_forward() -> Iterator[Array]:
-    q, k, v, out = _values(4, 1, 35, 1, 18)
-    kernels.attention(out, q, k, v, 0.1, operands=Format.INT8)
+    (q, out), (k, v) = _values(2, 1, 35, 1, 18), _values(2, 1, 150, 1, 18)
+    kernels.attention(out, q, k, v, 0.1, operands=Format.INT8, offsets=np.array([115], np.int32))
     yield out
 
 

@@ -4,6 +4,7 @@ All sequences have their keys in one array for each layer, each in a range of it
 depends on neither their number nor their lengths, and any of them can share a pass.
 """
 
+import math
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -11,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.int8_attention import BAND, band_words
 from samebits.system import pages
 
 
@@ -22,6 +24,7 @@ class Cache:
     capacity: int
     length: int = 0
     states: dict[int, Array] = field(default_factory=dict)  # by node
+    reach: float = math.inf  # Bands may be kept of the positions before this.
 
     def places(self, first: int, stop: int) -> slice:
         """Where some of its positions are in the pool."""
@@ -44,6 +47,7 @@ class CachePool:
         self.places: Array = np.empty(0, np.intp)  # of the new tokens
         self._index: Array | slice = self.places  # the same, as a slice if that can say it
         self.bound: dict[Hashable, Callable[[], None]] = {}  # kernel calls on the present arrays
+        self._bands: dict[tuple[str, str], tuple[Array, Array]] = {}
         self._spans: dict[tuple[int, int], tuple[Array, Array]] = {}
         self._current_windows: set[int] = set()
         self._caches: list[Cache] = []  # by their starts
@@ -74,6 +78,24 @@ class CachePool:
         self.new, self.places = new, places
         self._index = slice(int(places[0]), int(places[-1]) + 1) if len(new) == 1 else places
         self._current_windows.clear()
+        for cache, where in new:
+            self._will_write(cache, cache.length, cache.length + where.stop - where.start)
+
+    def bands(self, names: tuple[str, str]) -> tuple[Array, Array]:
+        """Where attention in int8 keeps what it has quantized of these keys and values."""
+        if names not in self._bands:
+            keys, values = (self.arrays[name] for name in names)
+            shape = len(keys), self._size // BAND + 1, band_words(keys.shape[2], values.shape[2])
+            slots = pages.zeros(4 * math.prod(shape)).view(np.float32).reshape(shape)
+            self._bands[names] = slots, np.zeros(shape[:2], np.int32)
+        return self._bands[names]
+
+    def _will_write(self, cache: Cache, first: int, stop: int) -> None:
+        """Forgets the bands in a cache's range, unless these positions only add to it."""
+        if first < cache.reach:
+            for _, stamps in self._bands.values():
+                stamps[:, cache.start // BAND : (cache.start + cache.capacity) // BAND] = 0
+        cache.reach = stop
 
     def spans(self, window: int) -> tuple[Array, Array]:
         """Attention's offsets and spans in the pool, for a pass of one token for each sequence.
@@ -103,6 +125,7 @@ class CachePool:
 
     def copy_into(self, cache: Cache, first: int, stop: int, arrays: dict[str, Array]) -> None:
         """Fills some of a cache's positions from arrays that begin at the `first` of them."""
+        self._will_write(cache, first, stop)
         for name, x in arrays.items():
             self._array(name, x)[:, cache.places(first, stop)] = x[:, : stop - first]
 
@@ -119,7 +142,7 @@ class CachePool:
         for cache in self._caches:
             cache.length = 0
         old, start = self.arrays, 0
-        self.arrays, self.bound, self.new = {}, {}, ()
+        self.arrays, self._bands, self.bound, self.new = {}, {}, {}, ()
         for cache in self._caches:
             cache.start = start
             start += cache.capacity

@@ -5,7 +5,7 @@ operation then does the same arithmetic on a token whatever is around it, so the
 training's.
 """
 
-from samebits.arithmetic.precision import PRECISIONS
+from samebits.arithmetic.precision import PRECISIONS, Format
 from samebits.errors import Refused
 from samebits.graph.graph import PRODUCTS, Graph, needed_nodes
 from samebits.graph.ops import OPS
@@ -23,7 +23,8 @@ def cache_bytes(graph: Graph, capacity: int) -> int:
     """What a decoder keeps for one sequence of up to `capacity` tokens."""
     nodes = (node for node in graph.nodes if node.op in OPS)
     states = sum(OPS[x.op].carried(x, [graph.types[i] for i in x.inputs]) for x in nodes)
-    number = PRECISIONS[graph.precision].attention.dtype.itemsize
+    operands = PRECISIONS[graph.precision].attention
+    number = operands.dtype.itemsize * (2 if operands == Format.INT8 else 1)  # with its bands
     return 4 * states + capacity * graph.cached * number
 
 

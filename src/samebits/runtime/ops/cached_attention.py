@@ -6,6 +6,7 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
+from samebits.arithmetic.precision import Format
 from samebits.calls.caches import CachePool
 from samebits.graph.finite_masks import require_hidden, squared_lengths
 from samebits.graph.nodes import Node
@@ -45,6 +46,8 @@ def attend(
             options["sinks"] = None if sinks is None else sinks[0, :count, None]
             options["positions"] = None if positions is None else positions[0, :count, None]
             options |= {"offsets": offsets, "spans": limits}
+            if options["operands"] == Format.INT8:
+                options["bands"] = pool.bands(names)
             pool.bound[key] = kernels.attention.bind(*rows, **options)
         pool.bound[key]()
         return
