@@ -112,7 +112,7 @@ def test_decoded_logits_equal_the_training_forward_pass(tp, precision):
 @cache
 def long_job():
     """Its queries see whole bands, and parts of them at the edges of windows and documents."""
-    experts = ExpertsConfig(count=4, choices=2, ffn=48)
+    experts = ExpertsConfig(count=6, choices=2, ffn=48)
     sizes = {"dim": 48, "heads": 6, "kv_heads": 2, "head_dim": 24, "layers": 2}
     model, _ = llama(**sizes, qkv_bias=True, window=200, experts=experts)
     rows = harness.token_batch(10, 330, 257)

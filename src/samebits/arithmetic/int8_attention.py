@@ -88,7 +88,8 @@ def _in_a_document(
     total = rough_exp2((sinks - top) * log2_scale)
     for at in range(0, len(k), BAND):
         band, values = slice(at, at + BAND), _rounded_centre(v[at : at + BAND])
-        whole = (seen[:, at : at + BAND + 1].sum(1) > BAND) & np.isfinite(values[0]).all()
+        in_sight = seen[:, at : at + BAND + 1].sum(1) > BAND
+        whole = np.asarray(in_sight & np.isfinite(values[0]).all())
         is_finite = np.isfinite(v[band]).all(1)
         scores = np.where(is_finite, chain(q, k[band].T), F32(np.nan))
         if whole.any():
