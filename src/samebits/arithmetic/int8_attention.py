@@ -90,8 +90,8 @@ def _in_a_document(
         band, values = slice(at, at + BAND), _rounded_centre(v[at : at + BAND])
         in_sight = seen[:, at : at + BAND + 1].sum(1) > BAND
         whole = np.asarray(in_sight & np.isfinite(values[0]).all())
-        is_finite = np.isfinite(v[band]).all(1)
-        scores = np.where(is_finite, chain(q, k[band].T), F32(np.nan))
+        is_finite = np.asarray(np.isfinite(v[band]).all(1, keepdims=True))
+        scores = np.where(is_finite.T, chain(q, k[band].T), F32(np.nan))
         if whole.any():
             scores[whole] = _over_features(q[whole], *_rounded_centre(k[band]))
         scores = np.where(seen[:, band], scores, F32(-np.inf))
@@ -99,7 +99,7 @@ def _in_a_document(
         factor, e = (rough_exp2((x - top) * log2_scale) for x in (old, scores))
         total = total * factor + _sum(e)
         e, before = e * kept[:, band], sums * factor
-        sums = chain(e, np.where(is_finite[:, None], v[band], _ZERO), before)
+        sums = chain(e, np.where(is_finite, v[band], _ZERO), before)
         if whole.any():
             sums[whole] = _add_quantized(before[whole], e[whole], *values)
     return np.where(seen.any(1, keepdims=True), sums * (1 / total) + _ZERO, _ZERO)
