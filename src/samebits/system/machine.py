@@ -103,7 +103,7 @@ def processor() -> str:
 
 
 def pin(weights: Sequence[int], index: int) -> None:
-    """Keep this process on its slice of the CPUs, if there are at least `sum(weights)` of them.
+    """Keep this thread on its slice of the CPUs, if there are at least `sum(weights)` of them.
 
     The slices always cover every CPU. So jobs that know nothing of each other spread evenly, where
     giving each rank the next free CPU would pile them all on the first ones.

@@ -76,9 +76,11 @@ def test_nothing_of_a_leaf_counts_until_its_weights_are_hashed_again():
     scene.give(range(SHARDS))
     scene.end()
     assert scene.sent() == [] and scene.passes.leaves()[0].result is None
-    (check,) = scene.checks
-    check()
-    assert scene.sent() == list(range(SHARDS)) and scene.passes.leaves()[0].result == RESULT
+    first, last = scene.checks
+    first()
+    assert scene.sent() == list(range(5)) and scene.passes.leaves()[0].result is None
+    last()
+    assert scene.sent() == list(range(5, SHARDS)) and scene.passes.leaves()[0].result == RESULT
 
 
 def test_a_check_releases_only_the_frames_that_were_made_before_it_began():

@@ -22,7 +22,7 @@ from samebits.system.loop import Callback
 from samebits.system.spool import Bytes
 
 LEAD_SECONDS = 0.4  # before a leaf should end, when the next is asked for
-# Of a leaf's values. So many wait for a check, if the next commit needs them.
+# Of a leaf's values. So many wait for a check, and a commit may wait for the last of them to arrive.
 CHECKED_AFTER = 0.4
 
 
@@ -159,10 +159,7 @@ class Passes:
     def _check_if_due(self, each: _Pass) -> None:
         if each.is_checking or each.parcel.is_discarded or not each.unchecked:
             return
-        is_awaited = each.parcel.id == next(iter(self._open))
-        if self._outbox.is_spilling or (
-            is_awaited and each.unchecked > CHECKED_AFTER * self._values
-        ):
+        if self._outbox.is_spilling or each.unchecked > CHECKED_AFTER * self._values:
             self._check(each)
 
     def _check(self, each: _Pass) -> None:

@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 
 from samebits.arithmetic import float_mode
 from samebits.results.spot_checks import Phase
+from samebits.system import machine
 from samebits.system.loop import Loop
 
 Result = TypeVar("Result")
@@ -93,11 +94,18 @@ class Workers:
         fail: Callable[[BaseException], None],
         enter: Callable[[Phase], None] = lambda phase: None,
     ) -> None:
+        indices = itertools.cycle(range(threads))
+
+        def begin_updating() -> None:
+            # Ranks keep every core busy, so Linux would wake these threads on one another's cores.
+            machine.pin([1] * threads, next(indices))
+            enter("update")
+
         self._loop, self._fail = loop, fail
         self.moves = 0
         self.sums = Pool("sums", threads, partial(enter, "reduction"))
         self.answers = Pool("answers", threads)
-        self.cores = Pool("updates", threads, partial(enter, "update"))
+        self.cores = Pool("updates", threads, begin_updating)
         self.matrices = Pool("matrices", 1, partial(enter, "update"))
         self.rebuilds = Pool("rebuilds", max(threads, LEAST_STORE_THREADS))
         self.reads = Pool("reads", MOST_READS)  # of increments and saved totals, for heirs
