@@ -120,6 +120,24 @@ def test_a_leaf_can_be_abandoned_while_its_frames_are_held():
     assert on_a_host(job, Shape(), work) == [None]
 
 
+def test_paused_ranks_go_on_with_the_same_sums_and_can_be_abandoned():
+    job = job_of(*llama(8), batch=1)
+
+    def work(host):
+        host.load(reference := after(job, 2))
+        events = []
+        host.replicas.pause(True)
+        host.replicas.run(STEP_3, FIRST_TRY, 0, 0, print, events.append)
+        host.replicas.abandon(STEP_3)
+        host.loop.run(host.replicas.free)
+        assert host.memory.replicas[0].counters.get(memory.PAUSES) % 2, "it stays paused"
+        host.loop.later(0.2, lambda: (events.append("woken"), host.replicas.pause(False)))
+        return host.sums(3), reference_sums(reference)[0], events
+
+    found, expected, events = on_a_host(job, Shape(tp=2), work)
+    assert found == expected and events == [None, "woken"]
+
+
 def _spoil_rank_1(change):
     """Before the fork. `change(send, piece, code)` sends that rank's pieces of the first use."""
     send = ComputeRank._send

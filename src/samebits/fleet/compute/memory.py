@@ -74,7 +74,7 @@ class RankMemory(NamedTuple):
 class ReplicaMemory(NamedTuple):
     """Of the `counters`, `NEWS` grows with each message, and `ABANDONED` is an order's number.
 
-    `reads` has each rank's counts for `ReadCounts`.
+    `PAUSES` is odd while the ranks are to wait. `reads` has each rank's counts for `ReadCounts`.
     """
 
     ranks: list[RankMemory]
@@ -83,7 +83,7 @@ class ReplicaMemory(NamedTuple):
     reads: Array
 
 
-NEWS, ABANDONED = range(2)
+NEWS, ABANDONED, PAUSES = range(3)
 
 
 class ComputeMemory:
@@ -117,7 +117,7 @@ class ComputeMemory:
         ]
         group = GroupMemory(tp, shared.Region(room.shared))
         reads = shared.array(tp * len(graph.parameters), np.int64).reshape(tp, -1)
-        return ReplicaMemory(ranks, group, shared.Counters(2), reads)
+        return ReplicaMemory(ranks, group, shared.Counters(3), reads)
 
 
 def _quanta(trainable: list[ParameterInfo]) -> dict[str, Array]:

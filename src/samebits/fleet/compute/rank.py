@@ -9,7 +9,7 @@ from samebits.arithmetic import float_mode, kernels, selftest
 from samebits.arithmetic.tree import Span
 from samebits.calls.group import Alone
 from samebits.fleet.compute.attention import AttentionSpool
-from samebits.fleet.compute.memory import ABANDONED, NEWS, ComputeMemory
+from samebits.fleet.compute.memory import ABANDONED, NEWS, PAUSES, ComputeMemory
 from samebits.fleet.compute.orders import Ended, Observer, Order, Piece, Unobserved
 from samebits.fleet.compute.stream import Stream
 from samebits.fleet.messages import LeafResult
@@ -115,7 +115,12 @@ class ComputeRank:
 
     def _run(self, order: Order) -> LeafResult | None:
         def is_abandoned() -> bool:
-            return self._counters.get(ABANDONED) == order.number
+            """It waits out any pause first."""
+            while True:
+                pauses = self._counters.get(PAUSES)
+                if (found := self._counters.get(ABANDONED) == order.number) or not pauses % 2:
+                    return found
+                self._counters.wait(PAUSES, pauses + 1)
 
         leaves = Span(order.leaf, order.leaf + 1)
         self._clock.restart()

@@ -8,7 +8,7 @@ from queue import SimpleQueue
 from typing import NamedTuple
 
 from samebits.fleet.compute.frames import PartialFrame
-from samebits.fleet.compute.memory import ABANDONED, NEWS, ComputeMemory, ReplicaMemory
+from samebits.fleet.compute.memory import ABANDONED, NEWS, PAUSES, ComputeMemory, ReplicaMemory
 from samebits.fleet.compute.orders import Ended, Order, Piece
 from samebits.fleet.messages import LeafResult, TryId
 from samebits.fleet.transfers import Frame, Term
@@ -38,6 +38,7 @@ class Replicas:
         shards, self._gate = shards_of(memory.spec), _Gate()
         names = [info.name for info in memory.spec.graph.parameters]
         self._replicas = [_Replica(loop, x, shards, names, self._gate) for x in memory.replicas]
+        self._counters = [each.counters for each in memory.replicas]
         for replica in self._replicas:
             processes.in_background(replica.serve, fail)
 
@@ -78,6 +79,12 @@ class Replicas:
     def hold(self, is_held: bool) -> None:
         """While frames are held back, ranks wait once their rings are full."""
         self._gate.hold(is_held)
+
+    def pause(self, is_paused: bool) -> None:
+        """For one thread at a time. Ranks stop before their next call."""
+        for counters in self._counters:
+            if counters.get(PAUSES) % 2 != is_paused:
+                counters.add(PAUSES)
 
     def close(self) -> None:
         """Each thread ends after any leaf that it has."""
@@ -141,6 +148,7 @@ class _Replica:
 
     def abandon(self) -> None:
         self._memory.counters.set(ABANDONED, self.orders)
+        self._memory.counters.add(PAUSES, 2)  # which wakes paused ranks, and changes nothing else
 
     def serve(self) -> None:
         while leaf := self.leaves.get():

@@ -32,6 +32,7 @@ class Fetches:
         self._differences, self._wholes = deque[_Fetch](), deque[_Fetch]()
         self._bytes = 0.0
         self._refusals = Counter[int]()  # for each shard, in a row
+        self._overdue = Counter[str]()  # the fetches that each host is late with
 
     def follow(self, roster: Roster) -> None:
         self._roster = roster
@@ -56,8 +57,8 @@ class Fetches:
             self._send(waiting.popleft())
 
     def _send(self, fetch: _Fetch) -> None:
-        shard, host = fetch.request.shard, self._source(fetch.request.shard)
-        counted, is_answered = fetch.nbytes, False
+        shard, host = fetch.request.shard, self._source(fetch.request)
+        counted, is_answered, is_overdue = fetch.nbytes, False, False
         self._bytes += counted
 
         def refund() -> None:
@@ -69,6 +70,7 @@ class Fetches:
         def on_answer(answer: Answer | None, payload: Bytes) -> None:
             nonlocal is_answered
             is_answered = True
+            self._overdue[host] -= is_overdue
             if isinstance(answer, Weights):
                 self._refusals.pop(shard, None)
                 fetch.then((host, answer, payload), refund)
@@ -77,12 +79,22 @@ class Fetches:
                 wait = retry_seconds(self._refusals[shard], len(self._roster.members))
                 self._loop.later(wait, lambda: fetch.then(None, refund))
 
-        self._loop.later(REFUND_SECONDS, lambda: None if is_answered else refund())
+        def on_time_out() -> None:
+            nonlocal is_overdue
+            if is_overdue := not is_answered:
+                self._overdue[host] += 1
+                refund()
+
+        self._loop.later(REFUND_SECONDS, on_time_out)
         self._requests.ask(host, fetch.request, on_answer, urgent=fetch.request.since is not None)
 
-    def _source(self, shard: int) -> str:
-        owner = self._roster.owners[shard].host
-        if owner and self._refusals[shard] % 2 == 0:
+    def _source(self, request: FetchWeights) -> str:
+        """Every joiner asks each owner, so a slow one would hold them all up, and its own work."""
+        owner, refusals = self._roster.owners[request.shard].host, self._refusals[request.shard]
+        if request.since is None and self._overdue[owner] and not refusals:
+            owning = {each.host for each in self._roster.owners} - {self._me, ""}
+            return random.choice([x for x in sorted(owning) if not self._overdue[x]] or [owner])
+        if owner and refusals % 2 == 0:
             return owner
         others = [x.name for x in self._roster.members if x.name not in (owner, self._me)]
         return random.choice(others or [owner or self._me])

@@ -50,12 +50,15 @@ class Owner:
         changed: Callable[[], None],
         fail: Callable[[BaseException], None],
         enter: Callable[[Phase], None] = lambda phase: None,
+        pause_passes: Callable[[bool], None] = lambda is_paused: None,
     ) -> None:
         self._loop, self._me, self._peers, self._threads = loop, me, peers, threads
         self._shards = shards_of(job.spec)
         self._new_chain = partial(Chain, job, store)
         self._workers = workers = Workers(loop, threads, fail, enter)
         workers.matrices.limit, for_lanes = lanes_for(job.spec, threads, memory_bytes)
+        if for_lanes:  # They can use every core, but beside the passes they get only half.
+            workers.matrices.on_busy = pause_passes
         memory = Memory(memory_bytes - for_lanes)
         updater = Updater(workers, memory)
         self._shared = Shared(

@@ -98,6 +98,7 @@ class HostProcess:
             send,
             loop.throw,
         )
+        replicas = Replicas(loop, memory, loop.throw)
         self._owner = Owner(
             loop,
             job,
@@ -110,6 +111,7 @@ class HostProcess:
             self._reports.soon,
             loop.throw,
             checks.enter,
+            replicas.pause,
         )
         for_differences = int(DIFFERENCES_IN_MEMORY * shape.spool_bytes)
         for_frames = shape.spool_bytes - for_differences
@@ -127,7 +129,6 @@ class HostProcess:
         self._early = EarlyDifferences(requests, self._ask_owner) if shape.copies > 1 else None
         disk = Threads(loop, "spool", 1)
         self._outbox = Outbox(loop, requests, for_frames, Spool(0, 0), disk, self._changed)
-        replicas = Replicas(loop, memory, loop.throw)
         self._passes = Passes(
             shards,
             replicas,

@@ -29,6 +29,7 @@ class Pool:
         self._waiting: list[tuple[int, int, Callable[[], Any], Future[Any]]] = []
         self._numbers = itertools.count()
         self._threads = self._unfinished = 0
+        self.on_busy: Callable[[bool], None] = lambda is_busy: None  # called with the lock held
         self._is_closed = False
         self._lock = threading.Lock()
         self._has_work, self._is_idle = (threading.Condition(self._lock) for _ in range(2))
@@ -38,6 +39,7 @@ class Pool:
         with self._lock:
             heapq.heappush(self._waiting, (order, next(self._numbers), work, future))
             self._unfinished += 1
+            self.on_busy(True)
             if self._threads < min(self.limit, self._unfinished):
                 self._threads += 1
                 threading.Thread(target=self._serve, name=self._name, daemon=True).start()
@@ -61,6 +63,7 @@ class Pool:
             with self._lock:
                 self._unfinished -= 1
                 if not self._unfinished:
+                    self.on_busy(False)
                     self._is_idle.notify_all()
 
     def _run_next(self) -> bool:

@@ -7,7 +7,7 @@ from functools import partial
 from samebits.fleet.messages import Ownership, Serial
 
 UNEVEN = 1.15  # times the mean load, above which a host gives shards away
-INTAKE = 1 / 3  # of the mean load, which a host may take in a step to even out the loads
+INTAKE = 1 / 3  # of the mean load, which a host may take or give in a step to even out the loads
 
 Cores = Mapping[str, float]  # of the hosts that may get shards
 
@@ -35,10 +35,10 @@ class Owners:
     def replace_the_gone(
         self, staying: Cores, is_here: Callable[[str], bool], has_state: Callable[[int], bool]
     ) -> None:
-        """Gives the largest such shard to the least loaded host, and so on.
+        """Gives the largest such shard to the host that has least to acquire, and so on.
 
-        A commit waits for the slowest heir. So what a host has yet to acquire counts twice, and a
-        shard that nobody can hand over goes to the host with least of that, whatever it owns.
+        A commit waits for the slowest heir, and a hand-over that is cut short becomes a rebuild. So
+        all hosts share that work, even if a joiner owns less.
         """
         for shard, owner in enumerate(self.of):
             if owner.donor and (has_state(shard) or not is_here(owner.donor)):
@@ -52,32 +52,33 @@ class Owners:
             if not has_state(shard):
                 acquiring[owner.host] += self._sizes[shard]
 
-        def burden(is_rebuilt: bool, host: str) -> tuple[float, float, str]:
-            pending = acquiring[host] / staying[host]
-            return is_rebuilt * pending, loads[host] / staying[host] + pending, host
+        def burden(size: int, host: str) -> tuple[float, float, str]:
+            return (acquiring[host] + size) / staying[host], loads[host] / staying[host], host
 
         for shard in orphans:
-            owner = self.of[shard]
-            hands_over = is_here(owner.host) and has_state(shard)
-            heir = min(staying, key=partial(burden, not (hands_over or owner.donor)))
+            hands_over = is_here(self.of[shard].host) and has_state(shard)
+            heir = min(staying, key=partial(burden, self._sizes[shard]))
             loads[heir] += self._sizes[shard]
             acquiring[heir] += self._sizes[shard]
             self._move(shard, heir, hands_over)
 
-    def even_out(self, cores: Cores, has_state: Callable[[int], bool]) -> None:
+    def even_out(self, cores: Cores, can_move: Callable[[int], bool]) -> None:
         """Moves shards from the most loaded hosts, if that lowers the larger of the two loads."""
         held = self.loads()
         loads = {host: held.get(host, 0) / count for host, count in cores.items()}
         mean = sum(self._sizes) / max(sum(cores.values()), 1)
-        intake = dict.fromkeys(cores, INTAKE * mean)
+        intake, given = dict.fromkeys(cores, INTAKE * mean), Counter[str]()
+        most_given = INTAKE * sum(self._sizes) / max(len(cores), 1)
         for shard in self._largest_first:
             donor, size = self.of[shard].host, self._sizes[shard]
-            if not (intake and loads.get(donor, 0) > UNEVEN * mean and has_state(shard)):
+            is_loaded = loads.get(donor, 0) > UNEVEN * mean and given[donor] < most_given
+            if not (intake and is_loaded and can_move(shard)):
                 continue
             heir = min(intake, key=loads.__getitem__)
             gain = size / cores[heir]
             if (loads[heir] + gain) * UNEVEN < loads[donor]:
                 self._move(shard, heir, hands_over=True)
+                given[donor] += size
                 loads[donor] -= size / cores[donor]
                 loads[heir] += gain
                 intake[heir] -= gain

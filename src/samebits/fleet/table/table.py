@@ -236,7 +236,10 @@ class FleetTable:
 
     def _place_shards(self) -> None:
         """Loads are evened out just after a commit, when a move holds up the next one least."""
-        staying = {x.name: x.host.cores for x in self._hosts.values() if not x.host.is_leaving}
+        parts, views = self._deadlines.paces.parts, self._hosts.values()
+        staying = {
+            x.name: x.host.cores * parts.get(x.name, 1) for x in views if not x.host.is_leaving
+        }
         # A host that is still starting would hold up the commit.
         started = {name: n for name, n in staying.items() if self._hosts[name].has_reported}
         if not self.is_ready and not any(owner.host for owner in self._owners.of):
@@ -247,11 +250,10 @@ class FleetTable:
             heirs or staying, self._hosts.__contains__, self._status.has_state
         )
         if self._may_even_out:
-            # A joiner's link is busy with its first weights.
-            able = (x for x in started if x in owning or self._hosts[x].report.ready)
-            parts = self._deadlines.paces.parts
-            cores = {name: staying[name] * parts.get(name, 1) for name in able}
-            self._owners.even_out(cores, self._status.has_state)
+            # A joiner's link is busy with its first weights, and an unsaved shard has two states.
+            able = {x: n for x, n in started.items() if x in owning or self._hosts[x].report.ready}
+            unsaved = {shard for save in self._saves.wanted() for shard in save.missing}
+            self._owners.even_out(able, lambda x: x not in unsaved and self._status.has_state(x))
             self._may_even_out = False
 
     def _note_leaves(self, now: float) -> None:
