@@ -28,12 +28,12 @@ class Timeline:
         self._hosts, self._commits = hosts, commits
         self._results: dict[tuple[int, int], list[Leaf]] = defaultdict(list)
         self._last_claims: dict[int, float] = {}
-        first_claims: dict[tuple[int, int], float] = {}
+        self._first_claims: dict[tuple[int, int], float] = {}
         for host in hosts:
             for leaf in host.leaves:
                 self._results[leaf.step, leaf.number].append(leaf)
         for time, step, leaf in sorted(claim for host in hosts for claim in host.claims):
-            if first_claims.setdefault((step, leaf), time) == time:
+            if self._first_claims.setdefault((step, leaf), time) == time:
                 self._last_claims[step] = time
 
     def describe(self, steps: Sequence[int]) -> Iterator[str]:
@@ -61,18 +61,21 @@ class Timeline:
         return found
 
     def why_last(self, step: int) -> str:
-        results = [each for (at, _), each in self._results.items() if at == step]
+        """Of the last leaf that the step's totals can have waited for."""
         start, end = self._window(step)
-        last = max((x for each in results for x in each if x.ended < end), key=lambda x: x.ended)
+        firsts: dict[int, tuple[Leaf, Host]] = {}
+        for host in self._hosts:
+            for leaf in (x for x in host.leaves if x.step == step and host.life.taken > end):
+                if leaf.number not in firsts or leaf.ended < firsts[leaf.number][0].ended:
+                    firsts[leaf.number] = leaf, host
+        leaves = [leaf for leaf, _ in firsts.values() if leaf.ended < end]
+        last = max(leaves, key=lambda leaf: leaf.ended)
         if last.ended < start:
             return "done before the commit before"
-        if last.began > self._last_claims[step] + 1 and self._claims_of(last) > 1:
-            return "computed again"
-        usual = median(x.ended - x.began for each in results for x in each)
-        return "on a slower host" if last.ended - last.began > SLOW * usual else "begun last"
-
-    def _claims_of(self, leaf: Leaf) -> int:
-        return sum(claim[1:] == leaf[:2] for host in self._hosts for claim in host.claims)
+        if not _has_claim(firsts[last.number][1], last, self._first_claims[last[:2]]):
+            return "given out again"
+        usual = median(leaf.ended - leaf.began for leaf in leaves)
+        return "slower than others" if last.ended - last.began > SLOW * usual else "begun last"
 
     def _window(self, step: int) -> Window:
         return self._commits[step - 1], self._commits[step]

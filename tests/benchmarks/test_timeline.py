@@ -41,7 +41,7 @@ def test_a_hosts_time_is_put_down_to_what_it_waited_for():
     timeline = Timeline([quick, slow], {1: 0, 2: 20})
     ticks = {"passes": 240, "waiting for weights": 20, "waiting for the commit": 140}
     assert timeline.activities([2]) == pytest.approx(ticks, abs=1)
-    assert timeline.why_last(2) == "on a slower host"
+    assert timeline.why_last(2) == "slower than others"
 
 
 @pytest.mark.slow
