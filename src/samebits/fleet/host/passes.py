@@ -22,7 +22,7 @@ from samebits.system.loop import Callback
 from samebits.system.spool import Bytes
 
 LEAD_SECONDS = 0.4  # before a leaf should end, when the next is asked for
-# Of a leaf's values. So many wait for a check, and a commit may wait for the last of them to arrive.
+# Of a leaf's values. So many wait for a check, and a commit may wait for the last to arrive.
 CHECKED_AFTER = 0.4
 
 
