@@ -2,12 +2,13 @@ import json
 import time
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 import samebits
 from samebits.results.times import Times
 from samebits.store import open_store
-from samebits.store.log.downtime import times_at
+from samebits.store.backends.files import Details
+from samebits.store.log.downtime import stores_date, times_at
 from samebits.store.log.entries import Ended, Generation, Host, Steps
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command
@@ -66,14 +67,16 @@ def test_times_account_for_the_steps_to_redo_and_the_gaps(run, monkeypatch):
     log = RunLog.open(run)
     last, start = log.steps()[-1], log.checkpoint(12)
     steps = [replace(last, step=n, times=Times(kept=n, saving=2)) for n in range(9, 16)]
+    dates = {}
     for moment, entry in [
         (0, Generation(2, "ada", (), log.checkpoint(8))),
         (100, Steps(2, tuple(steps))),
         (130, Generation(3, "ada", (), start)),
         (137, Ended(3, "stopped")),
     ]:
-        monkeypatch.setattr(time, "time", lambda now=moment: now)
+        dates[f"{log.state.entries:09d}.json"] = Details(0, moment)
         log.append(entry)
+    monkeypatch.setattr(log.store, "details", lambda folder: dates)
     expected = Times(kept=12, redone=3, waiting=30, starting=7, saving=2, stopped=63)
     assert times_at(log, 12, 200) == expected and expected.shares()["kept"] == 12 / 54
 
@@ -93,3 +96,18 @@ def test_steps_that_record_no_times_are_not_shown_as_time_lost(run):
     time.sleep(0.002)  # An entry's time has three decimals.
     writer.append(Ended(writer.generation, "stopped"))
     assert not samebits.status(run).shares
+
+
+@pytest.mark.parametrize("days", [-2, 2])
+def test_times_trust_no_hosts_date(run, monkeypatch, days):
+    log, began = RunLog.open(run), time.time()
+    log.append(Generation(2, "ada", (), log.checkpoint(12)))
+    log.append(Steps(2, (replace(log.steps()[-1], step=13, times=Times(kept=13)),)))
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: began + days * 86_400)
+        log.append(Generation(3, "bob", (), log.checkpoint(12)))
+        for_a_leader = times_at(log, 13, stores_date(log.store))
+    log.append(Ended(3, "stopped"))
+    took = time.time() - began + 1
+    for times in asdict(for_a_leader), samebits.status(run).seconds:
+        assert max(times[name] for name in ("waiting", "starting", "stopped")) <= took

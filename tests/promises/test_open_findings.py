@@ -49,7 +49,6 @@ def test_a_machine_whose_sums_fail_their_check_again_is_barred(fleet):  # noqa: 
 
 
 @pytest.mark.slow
-@still_open
 def test_an_upload_that_arrives_after_its_increment_was_deleted_is_swept(run):  # noqa: F811
     """A dropped owner's path to the bucket may hold its uploads, and deliver them later."""
 

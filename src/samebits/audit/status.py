@@ -149,7 +149,7 @@ def status(run: Run, *, all_generations: bool = False) -> Status:
     ]
     first = None if state.current and state.current.fleet else _first_steps(log)
     idle = condition in ("waiting", "recovering", "stalled", "down")
-    times = times_at(log, state.position, now if idle else last.time)
+    times = times_at(log, state.position, now if idle else None)
     if latest and latest[-1].times is None:  # `reference` keeps none, so only losses would show.
         times = Times()
     verdict = verdict_on(log.store, state, state.step)

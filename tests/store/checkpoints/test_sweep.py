@@ -14,9 +14,11 @@ from samebits.models.arrays import FromArrays
 from samebits.store import open_store
 from samebits.store.backends.directory import Directory
 from samebits.store.checkpoints.commit import commit_checkpoint
+from samebits.store.checkpoints.copying import CheckpointCopier
 from samebits.store.checkpoints.deletion import SWEPT, collect_garbage, delete_unneeded
 from samebits.store.checkpoints.links import UNLINKED
 from samebits.store.checkpoints.manifests import VOIDED, Manifest, manifest_name
+from samebits.store.checkpoints.shards import Draft
 from samebits.store.checkpoints.snapshot import write_shards
 from samebits.store.log.description import write_by_hash
 from samebits.store.log.entries import Retired, Saved, Steps
@@ -481,3 +483,37 @@ def test_a_voids_mark_is_no_restore(store, monkeypatch, when, mark):
     if when == "once it is gone":
         write_mark()
     assert steps_in(Writer(store).store) == [2, 3]
+
+
+def with_a_retired_save_of_a_fleet(store, backup):
+    """Returns that checkpoint, which only the `backup` still has, and its files."""
+    writer = Writer(store).train(1)
+    writer.shards = lambda step: [
+        Draft([(0, [bytes(64)])]).write_by_checksum(store, step, writer.generation, 0, 0, False)
+    ]
+    commit(writer, 2)
+    first = writer.log.state.latest
+    assert not CheckpointCopier(store, backup).copy(first)
+    files = copy_of(store, first.folder)
+    del writer.shards
+    Writer(writer.save(3, 4).store)
+    assert steps_in(store) == [3, 4]
+    return first, files
+
+
+def test_a_dropped_owners_late_upload_is_no_restore(store, tmp_path):
+    _, files = with_a_retired_save_of_a_fleet(store, open_store(tmp_path / "backup"))
+    put_back(store, {name: data for name, data in files.items() if name.endswith(".shard")})
+    assert steps_in(Writer(store).store) == [3, 4]
+
+
+def test_a_fleets_save_that_is_being_restored_is_no_late_upload(store, tmp_path):
+    def sweep_after_each_file(method, name, call):
+        result = call()
+        if method == "create":
+            collect_garbage(store, RunLog(store).state)
+        return result
+
+    first, files = with_a_retired_save_of_a_fleet(store, backup := open_store(tmp_path / "backup"))
+    assert not CheckpointCopier(backup, spied(store, sweep_after_each_file)).copy(first)
+    assert files.items() <= copy_of(store, first.folder).items()

@@ -1,6 +1,5 @@
 """Does the store operations that an agent's protocol asks for."""
 
-import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -24,7 +23,7 @@ from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.scrub import Scrubber, ShardLost
 from samebits.store.checkpoints.spares import find_spares, set_aside_for_rechecks
 from samebits.store.evidence.children import Notes
-from samebits.store.log.downtime import times_at
+from samebits.store.log.downtime import stores_date, times_at
 from samebits.store.log.earlier_tries import results_to_repeat
 from samebits.store.log.entries import Entry, Generation, RunState
 from samebits.store.log.held_out import HeldOut, with_held_out
@@ -74,8 +73,8 @@ class StoreClient:
             case requests.WriteLease(lease):
                 stamped = replace(lease, time=round(time.time(), 3))
                 return replace(write_lease(self._store, stamped), time=0.0)
-            case requests.TouchStore():  # Some services allow one write a second to a name.
-                self._store.replace(f"cluster/touched-{os.urandom(1)[0] % 16}", b"")
+            case requests.TouchStore():
+                self._store.touch()
             case requests.WriteProof(name):
                 self._store.create(f"{PROOFS}/{name}", [b"\n"])
             case requests.TakeProofs(names):
@@ -90,7 +89,7 @@ class StoreClient:
             case requests.ReadDigests(after):
                 records = results_to_repeat(self._log, after)
                 return records, self._hint(
-                    lambda: times_at(self._log, after, self._store.stamp()), Times()
+                    lambda: times_at(self._log, after, stores_date(self._store)), Times()
                 )
             case requests.ReadPast():
                 savers: tuple[str, ...] = self._hint(self._savers, ())

@@ -178,6 +178,12 @@ class Store:
         """Overwrites the file atomically. A loss of power may undo that, until it is `settled`."""
         self.retry("write", name, lambda: self.backend.replace(name, data))
 
+    def touch(self) -> str:
+        """Writes a file that means nothing, and returns its name."""
+        name = f"cluster/touched-{os.urandom(1)[0] % 16}"  # Some allow a name one write a second.
+        self.replace(name, b"")
+        return name
+
     def read(self, name: str, limit: int = MAX_DOCUMENT_BYTES) -> bytes | None:
         """The whole file, or None if there is none."""
         data = self._look("read", name, lambda: self._confirmed(name, limit + 1), None)

@@ -71,12 +71,14 @@ class CheckpointCopier:
         return [problem for part in (*chain, checkpoint) for problem in self._problems[part]]
 
     def _copy_folder(self, checkpoint: Checkpoint) -> list[str]:
-        """The manifest goes last, and only if the target has all of its shards."""
+        """The mark goes first. The manifest goes last, if the target has all of its shards."""
         target, name = self._target, manifest_name(checkpoint)
         try:
             manifest, data = self._manifest(checkpoint)
         except Damaged as error:
             return [str(error)]
+        if data is not None:
+            target.create(f"{checkpoint.folder}/{COPIED}", [b"\n"])
         if problems := [each for each in in_threads(self._copy_shard, manifest.shards) if each]:
             return problems
         if manifest.run:
@@ -84,7 +86,6 @@ class CheckpointCopier:
             if problem := self._problem_copying(description_name(manifest), check):
                 self.undescribed[checkpoint] = problem
         if data is not None:
-            target.create(f"{checkpoint.folder}/{COPIED}", [b"\n"])
             target.ensure(name, data)
         return []
 

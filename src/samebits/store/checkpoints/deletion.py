@@ -16,6 +16,7 @@ from samebits.store.checkpoints.leftovers import find_leftovers
 from samebits.store.checkpoints.links import claim_checkpoints
 from samebits.store.checkpoints.manifests import COPIED, MANIFEST, PENDING, VOIDED
 from samebits.store.checkpoints.retention import is_garbage
+from samebits.store.checkpoints.shards import NAMED_BY_CHECKSUM
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.log.entries import Checkpoint, RunState
@@ -130,6 +131,14 @@ def _delete(store: Store, folder: Folder) -> None:
     store.delete(folder.name)
 
 
+def _are_late(files: Sequence[str]) -> bool:
+    """Whether a deleted folder's new files are only the uploads of owners that a fleet had dropped.
+
+    Their heirs let that save be committed. `restore` begins each folder with a mark instead.
+    """
+    return bool(files) and all(map(NAMED_BY_CHECKSUM.fullmatch, files))
+
+
 def _clear_marks(store: Store, state: RunState, checkpoint: Checkpoint) -> None:
     """Deletes the marks that the log outranks."""
     for mark in {PENDING, COPIED, VOIDED}.intersection(store.files(checkpoint.folder)):
@@ -182,7 +191,7 @@ class _Judge:
             return True
         in_part = MANIFEST not in files and store.size(f"{folder.name}/{MANIFEST}") is None
         failed = in_part or (PENDING in files and is_pending(store, folder.name))
-        if self._retired is not None or self._has_come_back(folder):
+        if self._retired is not None or (self._has_come_back(folder) and not _are_late(files)):
             return failed and not self._saves.has_name(folder)
         if in_part or not self._saves.has_name(folder):
             return failed
@@ -193,7 +202,7 @@ class _Judge:
         return self._saves.has(folder)
 
     def _has_come_back(self, folder: Folder) -> bool:
-        """Whether it was gone after the last sweep. If it was committed, it is being restored."""
+        """Whether it was gone after the last sweep. If it was committed, it may be restored."""
         if self._last_sweep is None:
             return False
         then, swept = self._last_sweep

@@ -16,7 +16,7 @@ from samebits.store.log.entries import Checkpoint, Number, RunState, checkpoint_
 MANIFEST = "manifest.json"
 # Beside a manifest until the log has committed it. Only this shows a whole save to have failed.
 PENDING = "pending"
-# Beside a committed manifest that a backup has copied, until the copy's log has its entry too.
+# In a committed folder that a backup or a restore copies, until the copy's log has its entry too.
 COPIED = "copied"
 # Beside a manifest that a rewind voids, for a log that is restored to before the rewind.
 VOIDED = "voided"

@@ -1,5 +1,6 @@
 """Shards: files of blocks, read straight into the caller's own arrays."""
 
+import re
 import struct
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import accumulate, groupby
@@ -16,6 +17,7 @@ from samebits.system import recycling
 
 SHARD_BYTES = 16 << 20
 FROZEN_FOLDER = "checkpoints/frozen"
+NAMED_BY_CHECKSUM = re.compile(r"[0-9]+-[0-9]+-[0-9a-f]{32}\.shard")  # as in `Shard.name`
 _READ_BYTES = 8 << 20
 _MAGIC = b"samebits shard\0\0"
 _HEADER = struct.Struct("<16s4Q16s")  # magic, format, step, generation, file size, checksum
