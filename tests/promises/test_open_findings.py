@@ -36,7 +36,6 @@ def test_an_outbox_keeps_nothing_of_committed_steps():
 
 
 @pytest.mark.slow
-@still_open
 def test_a_machine_whose_sums_fail_their_check_again_is_barred(fleet):  # noqa: F811
     def barred():
         return [host.hostname for host in fleet.state.checks.suspects if host.confirmed]

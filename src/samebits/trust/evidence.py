@@ -181,6 +181,8 @@ def _after_right_steps(state: RunState, proved: Iterable[Gap]) -> RunState:
 
 def _after_dispute(state: RunState, dispute: Dispute) -> RunState:
     step, cause = dispute.step, two_results(dispute.step)
+    if dispute.is_of_a_total:
+        cause = f"a total of step {step} failed its check"
     state = replace(state, rechecks=replace(state.rechecks, dispute=dispute))
     doubt = dispute.doubt_about(dispute.doubted, state.step)
     if dispute.repeated or not state.first_step < step <= state.step:

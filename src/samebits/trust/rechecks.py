@@ -18,6 +18,12 @@ def rebuilt(step: int) -> str:
     return f"An heir rebuilt a shard of step {step} with other bits than the log has."
 
 
+def wrong_total(step: int, adds_wrongly: bool) -> str:
+    """As a difference: an owner's total that failed its check, with no second result."""
+    sequel = ", and it then failed a test of adding" if adds_wrongly else ""
+    return f"An owner's total of step {step} was not the sum of its frames{sequel}."
+
+
 class Agreement(Struct, frozen=True, omit_defaults=True):
     """A recheck found nothing against the steps from `first` to `last`.
 
@@ -71,6 +77,10 @@ class Dispute(Struct, frozen=True):
     @property
     def hostnames(self) -> tuple[str, ...]:
         return tuple(sorted({hostname for _, hostname in self.places}))
+
+    @property
+    def is_of_a_total(self) -> bool:
+        return self.difference in (wrong_total(self.step, False), wrong_total(self.step, True))
 
     def doubt_about(self, hostnames: Iterable[str], after: int) -> Doubt:
         owed = dict.fromkeys(hostnames, STEPS_TO_LIFT_DOUBT)

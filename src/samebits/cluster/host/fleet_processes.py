@@ -103,7 +103,8 @@ def _trouble(context: FleetContext, who: str, error: BaseException) -> Trouble:
     if isinstance(error, MissedHash):
         return Trouble(generation, "error", failure, error.step, missed_hash=True)
     if isinstance(error, WrongSums):
-        return Trouble(generation, "error", failure, wrong_sums=True)
+        is_sure = error.adds_wrongly
+        return Trouble(generation, "error", failure, wrong_sums=True, adds_wrongly=is_sure)
     return Trouble(
         generation, "error", failure, miscomputed=isinstance(error, selftest.WrongAnswer)
     )

@@ -140,7 +140,8 @@ class Trouble(Struct, frozen=True, tag=True):
     A `shared` trouble is with a total over all ranks, so all have it, whichever caused it.
     A rank that `miscomputed` got a known answer wrong, as in its self-test.
     An heir with a `missed_hash` rebuilt other bits than those of the committed `step`.
-    An owner with `wrong_sums` has a total that doesn't match its frames.
+    An owner with `wrong_sums` has a total that doesn't match its frames. If it then failed a
+    test of its own, it `adds_wrongly`.
     """
 
     generation: int
@@ -152,6 +153,7 @@ class Trouble(Struct, frozen=True, tag=True):
     miscomputed: bool = False
     missed_hash: bool = False
     wrong_sums: bool = False
+    adds_wrongly: bool = False
 
     @property
     def is_wrong_result(self) -> bool:

@@ -33,7 +33,7 @@ from samebits.store.checkpoints.spares import Spares
 from samebits.store.log.earlier_tries import NO_DIGEST
 from samebits.store.log.entries import Checkpoint, Redone, Unproven
 from samebits.trust.faults import Gap
-from samebits.trust.rechecks import Agreement, Dispute
+from samebits.trust.rechecks import Agreement, Dispute, wrong_total
 from samebits.trust.unproven import disputed_step
 
 
@@ -255,11 +255,13 @@ class Referee:
             redo = _redo_by(plan, state.step + 1, str(failure))
             return replace(redo, doubted=tuple(sorted(state.current.workers)))
         pongs = [member.pong for member in self._membership.members.values()]
-        for name, trouble in wrong_results(plan.fleet, pongs).items() if plan.fleet else ():
+        wrong = wrong_results(plan.fleet, pongs) if plan.fleet else {}
+        # A host that adds wrongly may have sent the frames that failed other owners' checks.
+        for name, trouble in sorted(wrong.items(), key=lambda each: not each[1].adds_wrongly):
             if trouble.wrong_sums:
                 hostname = self._membership.members[name].pong.host.hostname
-                redo = Dispute(state.step + 1, trouble.failure.text, ((name, hostname),))
-                return replace(redo, doubted=(hostname,))
+                text = wrong_total(state.step + 1, trouble.adds_wrongly)
+                return Dispute(state.step + 1, text, ((name, hostname),), doubted=(hostname,))
         for trouble in self._troubles_in(tracker):
             if trouble.kind == "kept leaf" and plan.kept_leaves:
                 redo = _redo_by(plan, state.step + 1, trouble.failure.text)

@@ -184,6 +184,9 @@ def describe(entry: Redone, state: RunState) -> str:
     if dispute := entry.disputed:
         if dispute.confirmed:
             return f"Step {dispute.step} has differed in the same way on other machines."
+        if dispute.is_of_a_total:
+            host = dispute.places[0][0]
+            return f"{dispute.difference} That owner, host {host}, is in doubt."
         if not disputed_step(state):
             return f"{dispute.difference} The machines behind both results are in doubt."
         return f"{dispute.difference} Nothing is committed until it is known which is wrong."

@@ -15,7 +15,9 @@ from samebits.store.checkpoints.retention import kept_for_good
 from samebits.store.log.entries import Rewound, RunState, Steps, Swept
 from samebits.text import count, step_range
 from samebits.trust.authors import steps_of
+from samebits.trust.doubts import Doubt
 from samebits.trust.faults import Fault, Gap, Suspect, machine_of, share_cores
+from samebits.trust.rechecks import wrong_total
 from samebits.trust.spans import between
 from samebits.trust.suspicions import not_rechecked
 
@@ -64,20 +66,16 @@ def confirmed_difference(state: RunState) -> m.Finding | None:
 
 
 def singled_out(hosts: Sequence[Peer], needed: int, state: RunState) -> Rewound | None:
-    """The entry that bars a machine which was in two wrong results, and alone in one of them.
+    """The entry that bars a machine in doubt, once no other can be the cause.
 
     It voids the steps that await the machine's sweeps, from its first that no recheck has proved.
     A job on two machines ends with it, if the other has fewer than the `needed` hosts.
     """
-    counts = wrong_results_of(state)
     for doubt in state.rechecks.doubts:
         machines = machines_in(doubt.owed)
         peers = [host for host in hosts if machine_of(host.hostname) in machines]
-        if peers and doubt.firm and doubt.alone and all(counts[each] > 1 for each in machines):
-            text = (
-                f"Host {peers[0].name} computes wrongly: its machine redid step {doubt.step} by"
-                " itself, and two computations without it had another result."
-            )
+        if peers and (proof := _proof_in(doubt, state)):
+            text = f"Host {peers[0].name} computes wrongly: {proof}."
             suspects = tuple(Suspect(peer.name, peer.hostname, True) for peer in peers)
             finding = m.Finding(state.generation, doubt.step, suspects, text)
             own = not_rechecked(steps_of(state, [peer.hostname for peer in peers]), state)
@@ -87,6 +85,19 @@ def singled_out(hosts: Sequence[Peer], needed: int, state: RunState) -> Rewound 
             stops = len(others) < needed and len(machines_in(others)) == 1
             return _void(finding, kept, stops, state)
     return None
+
+
+def _proof_in(doubt: Doubt, state: RunState) -> str:
+    """It takes a failed test of its own, or two wrong results with one of them all its own."""
+    if doubt.difference == wrong_total(doubt.step, adds_wrongly=True):
+        return f"its total of step {doubt.step} failed its check, and it then failed a test of adding"
+    counts = wrong_results_of(state)
+    if doubt.firm and doubt.alone and all(counts[each] > 1 for each in machines_in(doubt.owed)):
+        return (
+            f"its machine redid step {doubt.step} by itself, and two computations without it had"
+            " another result"
+        )
+    return ""
 
 
 def suspect_of(peer: Peer, others: Iterable[Peer], *, confirmed: bool) -> Suspect:
