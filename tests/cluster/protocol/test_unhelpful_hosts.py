@@ -209,6 +209,20 @@ def test_a_host_whose_uploads_hold_up_training_is_left_out(part_bytes):
     assert (slow.name not in last_hosts(world)) == (part_bytes == 1)
 
 
+@pytest.mark.parametrize("is_slow_for_all", [False, True])
+def test_a_leader_with_a_slow_path_steps_down_within_two_time_outs(is_slow_for_all):
+    def slow_down(host, perform):
+        host._perform = lambda x: world.after(2.4 if x.queue == "lease" else 8.0, perform, x)
+
+    world = training(4, checkpoint=Checkpoints(every=2))
+    leader, other = world.leader, pick(world, "member")
+    for host in world.hosts if is_slow_for_all else [leader]:
+        slow_down(host, host._perform)
+    other.deliver(m.Activity(1, held_up=True))
+    world.run(30)
+    assert (len(world.promises.generations) == 1) == is_slow_for_all == leader.agent.is_leader
+
+
 @pytest.mark.parametrize(
     ("work", "seconds", "min_hosts"),
     [((4, STEP, 1.0), 40 * STEP, 1), ((1, 9 * STEP, 0.0), STEP, 1), ((1, 3 * STEP, 0.0), 200, 4)],

@@ -65,6 +65,8 @@ class ToyHost:
             return
         self.table, now = table.after(self.table), self.world.now
         for shard, owner in enumerate(self.table.roster.owners if self.table.roster else ()):
+            if shard in self.owned and owner.host == self.name and not owner.donor:
+                self.owned[shard].tenure = owner.tenure
             if shard in self.owned and self.owned[shard].tenure != owner.tenure:
                 self.given_up[shard] = self.owned.pop(shard)
             if owner.host == self.name and shard not in self.owned:

@@ -34,6 +34,7 @@ from samebits.fleet.messages import Differed, Report, Table
 from samebits.fleet.shape import Shape
 from samebits.results.scripts import Script
 from samebits.spec import Spec
+from samebits.store.checkpoints.retention import is_owed_a_full_save
 from samebits.store.log.entries import Amended, Checkpoint, RunState
 from samebits.trust.faults import Gap
 from samebits.trust.unproven import unproven_steps
@@ -121,6 +122,7 @@ class Setup(Struct, frozen=True):
     has_delay: bool = False
     has_held_out: bool = False
     put_off: tuple[Gap, ...] = ()  # unproven steps that its leader found no way to recheck
+    ends_on_an_increment: bool = False  # since its leader's hosts can't finish a fleet's last save
     fleet_planner: FleetPlanner | None = None
 
     @property
@@ -140,7 +142,9 @@ class Setup(Struct, frozen=True):
         """The outcome for a host that is to train up to `until`, unless it should carry on."""
         saved = next((c.step for c in reversed(state.checkpoints) if c not in self.damaged), 0)
         steps = self.steps_in(state)
-        if saved >= min(until, steps) and not unproven_steps(state, self.put_off):
+        last = min(until, steps)
+        is_saving = saved == last and not self.ends_on_an_increment and _awaits_a_full_save(state)
+        if saved >= last and not (is_saving or unproven_steps(state, self.put_off)):
             return m.Outcome(state.step, saved, "finished" if saved >= steps else "until")
         return m.Outcome(state.step, saved, "stopped") if leaving else None
 
@@ -152,6 +156,11 @@ class Setup(Struct, frozen=True):
             " To go on with the files that the run recorded, leave the config out.",
             Refused.exit_code,
         )
+
+
+def _awaits_a_full_save(state: RunState) -> bool:
+    """A fleet commits even its last step as an increment first."""
+    return bool(state.current and state.current.fleet) and is_owed_a_full_save(state, state.latest)
 
 
 class _Queue:
@@ -184,6 +193,7 @@ class Context:
         self.late = 4 * self.beat  # a silence that an agent's own sleep can't explain
         self.left_out_until = 0.0
         self.compares_writes_until = 0.0  # while this leader has its members time the store
+        self.renewal_seconds = 0.0  # that its last write of the lease took
         self.script = Script.READY if setup.me.has_feed else Script.ABSENT
         self.now = 0.0
         self.inbox: deque[Event] = deque()

@@ -12,6 +12,7 @@ from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy
+from samebits.cluster.protocol.fleet.early_leaves import EarlyLeaves
 from samebits.cluster.protocol.fleet.takeover import survivors
 from samebits.cluster.protocol.handover import with_donors
 from samebits.cluster.protocol.log_writer import LogWriter
@@ -34,7 +35,6 @@ from samebits.errors import Diverged
 from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.times import Times
-from samebits.store.checkpoints.retention import is_owed_a_full_save
 from samebits.store.checkpoints.spares import Spares, none_whole
 from samebits.store.log.entries import RunState, Setbacks
 from samebits.trust.faults import hostname_of, machine_of
@@ -70,6 +70,7 @@ class Gatherer:
         self.yielded = False
         self.donors: set[str] = set()  # leavers that are to hand over their state
         self.fleet = 0  # whose processes go on meanwhile, in case the next generation can use them
+        self.early_leaves = EarlyLeaves(context, membership)
         self.waiting_for = ""  # why the hosts that are here can't train
         self.last_generation = 0  # that any folder had when this leader began
         self._miscomputed: set[str] = set()  # hostnames, until a generation has logged that
@@ -87,6 +88,7 @@ class Gatherer:
     def on_begun(self) -> None:
         self.yielded, self.waiting_for = False, ""
         self.donors, self.fleet = set(), 0
+        self.early_leaves = EarlyLeaves(self._context, self._membership)
 
     def gather(self) -> None:
         """Start a generation, unless there is a reason to leave, to wait or to give way."""
@@ -96,7 +98,7 @@ class Gatherer:
             return
         if not self._can_hand_over():
             self.donors = set()
-        leavers = {pong.host.name for pong in self._survivors() if pong.leaving}
+        leavers = {pong.host.name for pong in self.survivors() if pong.leaving}
         if context.name in leavers:  # It hands over its shards under another leader.
             self._resign(self.cause, 0.0)
             return
@@ -104,7 +106,7 @@ class Gatherer:
             return
         kept = self.donors | leavers
         if (
-            (not self._owes_a_last_save() and self._ending.release_hosts(kept))
+            self._ending.release_hosts(kept)
             or context.name not in membership.members
             or self._admission.in_doubt
             or self._lacks_checkpoint()
@@ -155,7 +157,7 @@ class Gatherer:
             membership.losses.clear()
             self._place(pongs, resizing)
 
-    def _survivors(self) -> list[m.Pong]:
+    def survivors(self) -> list[m.Pong]:
         """The hosts whose processes are to go on. Leavers need enough others to hand over to."""
         state, pongs = self._log.state, [each.pong for each in self._membership.members.values()]
         found = survivors(self.fleet, pongs, state)
@@ -173,17 +175,6 @@ class Gatherer:
             return False
         pongs = (member.pong for member in membership.members.values())
         return any(pong.leaving and pong.fleet == self.fleet for pong in pongs)
-
-    def _owes_a_last_save(self) -> bool:
-        """Whether a fleet that has taken its last step may still be there to save it in full."""
-        context, membership, state = self._context, self._membership, self._log.state
-        if not (self.fleet and is_owed_a_full_save(state, state.latest)):
-            return False
-        pongs = [member.pong for member in membership.members.values()]
-        if not any(pong.fleet and self._setup.release(state, pong.until) for pong in pongs):
-            return False
-        is_early = context.now < membership.last_arrival + context.timeout / 3
-        return bool(self._survivors() or (membership.absent and is_early))
 
     def _can_hand_over(self) -> bool:
         members = self._membership.members
@@ -210,7 +201,7 @@ class Gatherer:
         checkpoint = recheck.checkpoint if recheck else self._policy.checkpoint(state)
         context.amendments = state.amendments_through(checkpoint.step if checkpoint else 0)
         if self.fleet:
-            self._take_over([] if recheck else self._survivors())
+            self._take_over([] if recheck else self.survivors())
             return
         # An amended layout holds for hosts that keep their line, as far as it fits them.
         lenient = resizing or any(key.startswith("layout.") for key in state.settings)
@@ -315,6 +306,8 @@ class Gatherer:
             else:
                 self._ending.fail(placed)
             return
+        if placed.fleet and not placed.fleet.shapes:
+            self.early_leaves.spec = placed.fleet.spec
         if state.start is None:
             self._log.start_run(partial(self._start, pongs, resizing, recheck, placed))
             return
@@ -344,6 +337,9 @@ class Gatherer:
             self._miscomputed,
             self._policy.damaged,
         )
+        if plan.step == plan.until and plan.saves_at_once and not (placed.fleet or recheck):
+            self._context.setup = replace(self._setup, ends_on_an_increment=True)
+            return
         if setbacks != Setbacks():
             entry = replace(entry, setbacks=setbacks)
         if recheck:  # It commits nothing, so its entry still names the run's own checkpoint.
@@ -363,7 +359,7 @@ class Gatherer:
             self._begin(begin, recheck or placed.fleet, *past)
 
         def propose(past: tuple[dict[int, StepRecord], Times]) -> None:
-            called = {pong.host.name for pong in self._survivors()}
+            called = {pong.host.name for pong in self.survivors()}
             if called <= {pong.host.name for pong in pongs}:  # or else it is planned again
                 self._log.propose(entry, partial(begin_with, past), afresh=self.gather)
 

@@ -27,6 +27,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.placement import Fleet
 from samebits.cluster.protocol.plans import HALT, Orders, Peer
+from samebits.cluster.protocol.quarantine import FIRST_TERM
 from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.time_kept import RecentTimes
@@ -138,6 +139,8 @@ class Leader:
                 self.membership.remove(name, "left")
             case Report() as report if isinstance(self._monitor, FleetMonitor):
                 self._monitor.on_report(name, report)
+            case Report() as report if self._gatherer.fleet and name in self.membership.members:
+                self._gatherer.early_leaves.on_report(name, report)
             case part if isinstance(part, m.Progress):
                 if isinstance(self._monitor, GenerationMonitor):
                     self._monitor.on_report(name, part)
@@ -199,6 +202,12 @@ class Leader:
     def _step_down(self) -> None:
         self.resign(self._gatherer.cause)
 
+    def _step_down_for_slow_commits(self) -> None:
+        """At once: the next leader redoes the unsaved steps sooner than this one commits them."""
+        context = self._context
+        context.left_out_until = context.now + FIRST_TERM * context.timeout
+        self.resign(f"the leader {context.name} held up the job with slow commits")
+
     def advance(self) -> None:
         committer, monitor, membership = self._committer, self._monitor, self.membership
         if len(membership.walled_off) > len(membership.members) > 0:
@@ -215,6 +224,11 @@ class Leader:
         membership.beat(*self._heartbeat)
         if committer:
             committer.advance()
+        elif self._gatherer.fleet and not self._policy.has_failed_at(self._log.state.step):
+            self._gatherer.early_leaves.give_out(self._gatherer.survivors(), self._log.state)
+        if isinstance(monitor, GenerationMonitor) and monitor.needs_a_faster_leader():
+            self._step_down_for_slow_commits()
+            return
         self._log.collect_if_due(self._on_collected)
         if self._log.busy or (self.holding_off and not self.result):
             return

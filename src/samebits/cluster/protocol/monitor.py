@@ -9,6 +9,7 @@ from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.overdue import Overdue
 from samebits.cluster.protocol.plans import HALT, Orders
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
+from samebits.cluster.protocol.slow_path import SlowPath
 from samebits.cluster.protocol.small_joiners import SmallJoiners
 from samebits.cluster.protocol.stalls import Stalls
 from samebits.cluster.protocol.stop_timing import ChainStopTiming, StopTiming
@@ -55,6 +56,7 @@ class GenerationMonitor:
         self._watchdog = Watchdog(context, membership, tracker, self.overdue)
         # One lost request costs a time-out, and says nothing of its host.
         self._uploaders = SlowUploaders(WORTH_A_RESTART + context.timeout)
+        self._slow_path = SlowPath(context, membership)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
         self.holding_up: list[str] = []  # hosts that are left out for their pauses or their speed
@@ -114,6 +116,10 @@ class GenerationMonitor:
         elif not (tracker.ask_for_save(self._context.now) or self._save_early(leavers)):
             return
         self._membership.ping(*self.heartbeat)
+
+    def needs_a_faster_leader(self) -> bool:
+        is_held_up = any(activity.held_up for activity in self.tracker.activities.values())
+        return self._slow_path.should_step_down(is_held_up and self._context.waits_for_log)
 
     def on_lost_save(self, step: int, failure: m.Failure) -> None:
         """The ranks have let go of their copy, so this is as if one had failed to write it."""

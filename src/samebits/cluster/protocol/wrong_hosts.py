@@ -90,7 +90,7 @@ def singled_out(hosts: Sequence[Peer], needed: int, state: RunState) -> Rewound 
 def _proof_in(doubt: Doubt, state: RunState) -> str:
     """It takes a failed test of its own, or two wrong results with one of them all its own."""
     if doubt.difference == wrong_total(doubt.step, adds_wrongly=True):
-        return f"its total of step {doubt.step} failed its check, and it then failed a test of adding"
+        return f"its total of step {doubt.step} was wrong, and it then failed a test of adding"
     counts = wrong_results_of(state)
     if doubt.firm and doubt.alone and all(counts[each] > 1 for each in machines_in(doubt.owed)):
         return (

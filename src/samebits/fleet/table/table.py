@@ -70,6 +70,7 @@ class FleetTable:
         self._saves = Saves(len(self._shards), generation)
         self._deadlines = Deadlines(leader, patience, watchdog)
         self._roll_call_until = now + ROLL_CALL * patience if fleet < generation else None
+        self._taken_over: Sequence[m.Ownership] = ()  # as the roll call found them
         self._parts: dict[str, tuple[m.Serial, object]] = {}  # of tables, and when each changed
         self._whole: tuple[list[m.Hashes], tuple[Shard, ...]] | None = None
         self._committing: list[m.Hashes] = []
@@ -113,6 +114,13 @@ class FleetTable:
             views[view.name] = view
         self._hosts = views
 
+    def give_back(self, name: str) -> None:
+        """A host that missed the takeover still has its shards, which saves their rebuilds."""
+        for shard, owner in enumerate(self._taken_over):
+            if owner.host == name and not self._status.has_state(shard):
+                heir = self._owners.of[shard]
+                self._owners.of[shard] = m.Ownership(name, self._next_serial(), heir.donor)
+
     def on_report(self, name: str, report: m.Report, now: float) -> None:
         if not (name in self._hosts and self._hosts[name].take(report, now)):
             return
@@ -133,7 +141,7 @@ class FleetTable:
             has_all = all(host.has_reported for host in self._hosts.values())
             if not has_all and now < self._roll_call_until:
                 return
-            self._roll_call_until = None
+            self._roll_call_until, self._taken_over = None, tuple(self._owners.of)
         self._place_shards()
         self._note_leaves(now)
         self.failure = self.failure or self._leaves.difference

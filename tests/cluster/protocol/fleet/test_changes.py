@@ -414,3 +414,21 @@ def test_a_machine_whose_hosts_are_killed_in_their_notices_is_not_left_out():
         host = Host(world, joining=True, address=host.address)
         go_on(world, 6)
     assert host.name in world.promises.at_work
+
+
+@pytest.mark.parametrize("fault", [Host.kill, Host.destroy])
+@pytest.mark.parametrize("stay", [1.0, 40.0])
+def test_a_machine_that_is_killed_often_is_left_out_only_if_its_stays_dont_pay(fault, stay):
+    world = training(3)
+    address = None
+    for _ in range(3):
+        host = Host(world, joining=True, address=address)
+        assert world.run(10, lambda: host.ranks)  # noqa: B023
+        world.run(stay)
+        fault(host)
+        go_on(world, 3)
+        world.cuts.clear()
+        address = host.address
+    host = Host(world, joining=True, address=address)
+    go_on(world, 10)
+    assert (host.name in world.promises.at_work) == (stay > 1)

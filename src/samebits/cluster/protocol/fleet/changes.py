@@ -11,7 +11,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol import wrong_hosts
 from samebits.cluster.protocol.context import USABLE_NOTICE, Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
-from samebits.cluster.protocol.fleet.members import Change, FleetMembers, Stay
+from samebits.cluster.protocol.fleet.members import OPEN_STEPS, Change, FleetMembers, Stay
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.cluster.protocol.membership import Member, Membership
 from samebits.cluster.protocol.placement import has_judges
@@ -103,10 +103,20 @@ class Changes:
             cause = ", ".join(islice(away.values(), 3)) + more
             if 2 * len(away) <= len(members.working):  # or the trouble is likely the leader's
                 reason = "it lost touch with the leader again and again"
-                cause += self._policy.on_absence(
-                    [x for x in away if x not in self._leavers], reason
-                )
+                dear = [x for x in away if x not in self._leavers and not self._has_paid(x)]
+                cause += self._policy.on_absence(dear, reason)
             self._drop(away, cause)
+
+    def _has_paid(self, name: str) -> bool:
+        """Whether a lost host's stay gave more seconds of passes than its loss takes.
+
+        Its part of the open steps is done again, and its shards' rebuilds take about as long. The
+        other hosts have a step's passes to do in its silence, and then they wait.
+        """
+        now, step = self._context.now, self._tracker.table.seconds_of_passes()
+        silence = now - self._membership.silent_since.get(name, now)
+        waits = max(silence - step, 0.0) * (len(self._members.working) - 1)
+        return self._tracker.seconds_given.get(name, 0.0) > OPEN_STEPS * step + waits
 
     def has_heard_enough(self) -> bool:
         """Troubles that come close together are judged together, as if all had halted."""
@@ -225,6 +235,8 @@ class Changes:
         for name in change.joiners:
             self._membership.losses.pop(name, None)
             tracker.time_kept.on_change()
+            if not change.stays[name].shape:
+                tracker.table.give_back(name)
         self._joiners |= self._newcomers(change.joiners)
         self.tell_the_table()
 

@@ -1,11 +1,9 @@
 """Finds that a fleet waits for its leader's commits, which another host would make far sooner."""
 
-import math
-from statistics import median_high
-
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.cluster.protocol.membership import Membership
+from samebits.cluster.protocol.slow_path import usual_write
 from samebits.cluster.protocol.stragglers import SlowUploaders
 
 WRITES_A_COMMIT = 50  # It takes about ten requests in a row, so this leaves room for chance.
@@ -25,13 +23,7 @@ class SlowLeader:
         waited = context.now - tracker.stepped_at if tracker.taken else 0.0
         if waited > context.late:
             context.compares_writes_until = context.now + context.timeout
-            if waited > WRITES_A_COMMIT * self._usual_write():
+            if waited > WRITES_A_COMMIT * usual_write(context, self._membership):
                 self._late_step = tracker.reached + 1
         is_late = bool(tracker.taken) and tracker.reached <= self._late_step
         return bool(self._waits.find([context.name] * is_late, context.now))
-
-    def _usual_write(self) -> float:
-        members, me = self._membership.members, self._context.name
-        others = (each.pong for name, each in members.items() if name != me)
-        times = [pong.write_seconds for pong in others if not pong.leaving] or [None]
-        return median_high(math.inf if each is None else each for each in times)

@@ -79,6 +79,7 @@ class FleetTracker(Tracker):
         self.to_check: Checkpoint | None = None  # an increment that a stop is about to rely on
         self.computing: set[str] = set()  # the hosts that have had the weights of an open step
         self.strangers: set[str] = set()  # joiners on new machines, until their first report
+        self.seconds_given: dict[str, float] = {}  # of passes that counted, in each host's stay
         self._saves: dict[int, _Save] = {}
         self._full_at = now
         self._muon_flops = _muon_flops_a_value(spec)
@@ -131,6 +132,7 @@ class FleetTracker(Tracker):
     def forget(self, host: str) -> None:
         self.loaded.discard(host)
         self.computing.discard(host)
+        self.seconds_given.pop(host, None)
         self._reports.pop(host, None)
         self._able_at.pop(host, None)
         self._unfinished.pop(host, None)
@@ -183,6 +185,9 @@ class FleetTracker(Tracker):
         if whole := self.table.take_whole_step(names, self._context.now):
             self._step_seconds.append(whole.record.seconds)
             self.stepped_at = self._context.now
+            for name, seconds in zip(names, whole.record.compute, strict=True):
+                if name in self.loaded:
+                    self.seconds_given[name] = self.seconds_given.get(name, 0.0) + seconds
             self._on_whole(whole.record, None)
             self.digests.clear()
             self.taken = None if self.difference else whole
