@@ -26,6 +26,22 @@ def test_only_a_joiner_is_sent_any_weights(run, recipe):
     run.stop()
 
 
+def test_a_join_after_the_first_step_blames_no_host(run):
+    """That step's update changes the quanta that the kept copies have for the second."""
+    run.overrides = (*RECIPES["delayed"], "layout.tp=1")
+    run.trap("hold until abandoned").touch()
+    run.trap("notes").touch()
+    for _ in range(2):
+        run.join(1, "--min-hosts=2", **SUMS)
+    run.wait(lambda: notes(run, "Held", 1), "the first step")
+    run.join(1, "--min-hosts=2", **SUMS)
+    run.wait(lambda: len(run.entries(Generation)) > 1, "the join")
+    run.trap("hold until abandoned").unlink()
+    run.goes_on(after=1)
+    assert [each.checkpoint.step for each in run.entries(Generation)[1:]] == [1], run.causes
+    run.stop()
+
+
 def test_a_leaver_stays_until_weights_have_crossed_a_slow_link(run):
     run.overrides = (*RECIPES["delayed"], "layout.tp=1")
     *_, leaver = join_one_by_one(run, 1, 1, 1)

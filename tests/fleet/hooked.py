@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from samebits.api import training
 from samebits.cli import main
+from samebits.cluster.host import launch
 from samebits.fleet import choice
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.weights import WorkingCopies
@@ -85,6 +86,8 @@ def install(traps):
         Job.hold_out = hold_out
     # A notice starts a thread, so the hosts would be new interpreters, without these hooks.
     training.kept_flaws = lambda *_: None
+    if (traps / "trust the last checkpoint").exists():  # Its check starts threads too.
+        launch.damage_at_the_end = lambda *_: {}
     choice.choose_shape, WorkingCopies.begin_reading = choose_shape, begin_reading
     Outbox.add, SpillFile.append, Peers._tick = add, append, tick
 

@@ -56,6 +56,20 @@ def test_a_run_whose_sums_are_capped_is_served_once_it_has_a_checkpoint(run):
     samebits.replay(run.url, first=1, plain=True)
 
 
+def test_the_next_start_finishes_a_last_save_that_lost_all_hosts(run):
+    run.overrides += ("checkpoint.every=1000000", "train.steps=4")
+    run.train_until(2)
+    run.arm("shard")
+    hosts = run.hosts(2, "--min-hosts=2")
+    run.caught("shard")
+    signal_all(signal.SIGKILL, *hosts)
+    assert run.state.saved == 4 and run.state.latest.is_increment
+    run.trap("trust the last checkpoint").touch()
+    run.train_until(4)
+    assert not run.state.latest.is_increment and run.state.ended.outcome == "finished"
+    run.check()
+
+
 def test_an_amendment_reaches_a_running_fleet(run):
     run.begin(2)
     samebits.amend(run.url, overrides=["optimizer.lr=0.02"])

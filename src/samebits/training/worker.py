@@ -163,6 +163,7 @@ class Worker:
         """Before the state after `step` is loaded. Returns whether `begin_early` must follow."""
         self._step = self._allowed = step
         can_begin = isinstance(self.compute, IntegerCompute) and not self._spec.fed
+        can_begin &= not quanta.measures(self._spec, step + 1)  # Its kept quanta are out of date.
         with self._span("kept weights"):
             self.kept_weights.compare(step, may_begin and can_begin)
         return bool(self.kept_weights.early_readers)
