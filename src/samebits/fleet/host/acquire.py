@@ -43,7 +43,6 @@ Fetch = Callable[[FetchState], Future[Bytes]]  # which is empty if the donor can
 
 PIECE_BYTES = 8 << 20  # of a handed state
 REBUILT_VALUES = 1 << 27  # of large shards at once, or else two of them
-BASES_AT_ONCE = 2  # of large shards, each of which is read with several requests at a time
 AHEAD_VALUES = 1 << 25  # whose coded sums a rebuild reads before it needs them, or one increment's
 
 
@@ -90,7 +89,8 @@ class Chain:
 
     def increment(self, part: Checkpoint) -> LoggedSteps:
         def open(manifest: Manifest) -> LoggedSteps:
-            return LoggedSteps(self._store, self._spec, blocks_of(self._spec.graph), manifest)
+            blocks = blocks_of(self._spec.graph)
+            return LoggedSteps(self._store, self._spec, blocks, manifest, checks_headers=False)
 
         return self._once(part, open)
 
@@ -120,7 +120,7 @@ class Rebuilder:
         self._workers, self._updater = workers, updater
         self._read_shard = FrozenWeights(store, job.spec, job.weights, ()).read_shard
         # If all shared the link, all would arrive at the end, and the cores would wait until then.
-        self._large_base = threading.Semaphore(BASES_AT_ONCE)
+        self._large_base = threading.Lock()
         largest = max(shard.size for shard in shards_of(job.spec))
         self._large = threading.Semaphore(max(2, REBUILT_VALUES // largest))
 

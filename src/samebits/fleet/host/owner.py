@@ -1,5 +1,6 @@
 """A host's shards. It follows the leader's table, and answers other hosts' requests for them."""
 
+import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
 from functools import partial
@@ -23,6 +24,7 @@ from samebits.optim.state_shards import shards_of
 from samebits.results.spot_checks import Phase
 from samebits.store.backends.files import Store
 from samebits.store.checkpoints.snapshot import FEWER_BESIDE_COMMITS, shards_at_once
+from samebits.store.log.loading import reads_at_once
 from samebits.system.loop import Loop
 from samebits.system.spool import Bytes
 from samebits.transport.peers import Peers
@@ -54,7 +56,8 @@ class Owner:
     ) -> None:
         self._loop, self._me, self._peers, self._threads = loop, me, peers, threads
         self._shards = shards_of(job.spec)
-        self._new_chain = partial(Chain, job, store)
+        self._store, self._new_chain = store, partial(Chain, job, store)
+        self._reads_at_once = 0
         self._workers = workers = Workers(loop, threads, fail, enter)
         workers.matrices.limit, for_lanes = lanes_for(job.spec, threads, memory_bytes)
         if for_lanes:  # They can use every core, but beside the passes they get only half.
@@ -100,6 +103,8 @@ class Owner:
         shared.commit, shared.decided = commit, table.decided
         shared.unsaved = {save.step: frozenset(save.missing) for save in table.saves or ()}
         shared.generation, shared.hosts = table.serial.generation, len(roster.members)
+        if (reads := reads_at_once(max(shared.hosts, 1))) != self._reads_at_once:
+            self._reads_at_once, self._store.read_slots = reads, threading.Semaphore(reads)
         uploads = shards_at_once(max(len(roster.members), 1) * FEWER_BESIDE_COMMITS)
         self._workers.saves.limit = min(uploads, self._threads)
         ours = (x for x in self._shards if roster.owners[x.number].host == self._me)

@@ -205,16 +205,20 @@ def read_shard(store: Store, shard: Shard, wanted: Mapping[int, Sequence[Buffer]
 
 
 class BlockReader:
-    """Reads any blocks of some shards, again and again. It checks each header only once."""
+    """Reads any blocks of some shards, again and again. It checks each header only once.
 
-    def __init__(self, store: Store, shards: Sequence[Shard]) -> None:
+    That takes two requests, and no block's check needs it. So unless it `checks_headers`, it reads
+    one only to explain damage.
+    """
+
+    def __init__(self, store: Store, shards: Sequence[Shard], checks_headers: bool = True) -> None:
         self._store, self._shards = store, shards
         self._homes = {
             block.id: (number, offset, block)
             for number, shard in enumerate(shards)
             for offset, block in located(shard)
         }
-        self._checked: set[int] = set()
+        self._checked = set() if checks_headers else set(range(len(shards)))
 
     def sizes(self) -> dict[int, int]:
         return {id: block.size for id, (*_, block) in self._homes.items()}
@@ -228,7 +232,11 @@ class BlockReader:
             if number not in self._checked:
                 check_header(self._store, self._shards[number])
                 self._checked.add(number)
-            read_located(self._store, self._shards[number], places[number], wanted)
+            try:
+                read_located(self._store, self._shards[number], places[number], wanted)
+            except Damaged:
+                check_header(self._store, self._shards[number])
+                raise
 
         in_threads(fill, list(places))
 

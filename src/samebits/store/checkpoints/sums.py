@@ -162,11 +162,12 @@ class LoggedSteps:
         blocks: Mapping[str, Sequence[Block]],
         manifest: Manifest,
         window: int = 0,
+        checks_headers: bool = True,
     ) -> None:
         self.manifest = manifest
         self._blocks = blocks
         self._where = f"The checkpoint {store.path(manifest.folder)}"
-        self._reader = BlockReader(store, manifest.shards)
+        self._reader = BlockReader(store, manifest.shards, checks_headers)
         self._sizes = self._reader.sizes()
         self._starts = sorted(self._sizes)
         if self._starts[-2:] != [DECISIONS, SPEC]:

@@ -15,9 +15,14 @@ READS_A_JOB = 256
 READS_A_HOST = 32  # Their buffers then fit in what a layout counts for the shards of a save.
 
 
+def reads_at_once(hosts: int) -> int:
+    """For each of so many hosts."""
+    return min(READS_A_HOST, max(2, READS_A_JOB // hosts))
+
+
 def read_slots(hosts: int) -> Semaphore:
     """What a host's ranks share, to take turns at reading shards. Make it before they fork."""
-    return Semaphore(min(READS_A_HOST, max(2, READS_A_JOB // hosts)))
+    return Semaphore(reads_at_once(hosts))
 
 
 class Source(Struct, frozen=True):
