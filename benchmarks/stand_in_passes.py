@@ -52,6 +52,9 @@ class Replicas:
     def hold(self, is_held: bool) -> None:
         pass
 
+    def pause(self, is_paused: bool) -> None:
+        pass
+
 
 def install(seconds: float) -> None:
     process.Replicas = partial(Replicas, seconds)
