@@ -347,3 +347,15 @@ def test_a_replaced_file_has_its_bytes_on_disk_before_it_has_its_name(tmp_path, 
     monkeypatch.setattr(os, "fsync", lambda x: path.exists() or synced.append(os.fstat(x).st_ino))
     open_store(tmp_path).replace(name, b"new")
     assert path.stat().st_ino in synced
+
+
+def test_a_directory_remembers_few_folders_but_always_its_own(tmp_path, monkeypatch):
+    """A job makes a folder for each step."""
+    monkeypatch.setattr("samebits.store.backends.directory.MOST_REMEMBERED", 10)
+    store = open_store(tmp_path / "run", patience=0)
+    for step in range(30):
+        store.create(f"checkpoints/{step}/file", [b""])
+    assert len(store.backend._durable) < 15
+    (tmp_path / "run").rename(tmp_path / "elsewhere")
+    with pytest.raises(Unavailable, match="disappeared"):
+        store.create("checkpoints/30/file", [b""])

@@ -20,6 +20,7 @@ MOST_CACHED_BYTES = 1 << 20
 _DISPOSABLE = ("cluster/", "traces/")  # Their files are replaced often, and nothing needs them.
 MOUNTED = "cluster/mounted"  # the mount point of `checkpoints/` in the last generation
 _LONGEST_PATH = 4096
+MOST_REMEMBERED = 1000  # of the folders that have been synced, since each step may make one
 
 
 class Directory:
@@ -202,6 +203,8 @@ class Directory:
 
     def _make(self, folder: Path) -> None:
         """Makes `folder`, and syncs each directory on the way, even if another writer made it."""
+        if len(self._durable) > MOST_REMEMBERED:
+            self._durable = self._durable & {self._root}
         inside = self._root in folder.parents
         if folder.is_dir() and (folder in self._durable or not inside):
             self._durable.add(folder)

@@ -79,7 +79,7 @@ class Store:
 
     timeout = TIMEOUT
     outages: Callable[[], int] = int  # While this count grows, patience begins anew.
-    read_slots: AbstractContextManager[None] = nullcontext()  # Each `read_into` takes one.
+    read_slots: AbstractContextManager[object] = nullcontext()  # Each `read_into` takes one.
     _checkpoints_mount: str | None = None
     _disk: str | None = None
 
