@@ -5,8 +5,9 @@ import pytest
 
 from samebits.fleet.host import coded_sums
 from samebits.fleet.host.coded_sums import CodedSums
-from samebits.fleet.host.memory import CODED_TOTALS, PLAIN_TOTALS, Memory
+from samebits.fleet.host.memory import CODED_TOTALS, LEFT_BY_REBUILDS, PLAIN_TOTALS, Memory
 from samebits.fleet.host.memory import LEAST_FILE_BYTES as UNIT
+from samebits.system import machine
 from tests.reference.short_memory import needs_a_disk
 
 
@@ -35,6 +36,15 @@ def test_states_leave_room_for_totals_which_are_never_files():
     assert not is_a_file(plain := memory.sums((UNIT,))) and not plain.any()
     memory.owns += 1
     assert isinstance(memory.sums((UNIT,)), CodedSums)
+
+
+@needs_a_disk
+def test_a_rebuild_borrows_only_memory_that_leaves_enough(monkeypatch):
+    memory = Memory(budget=0)
+    for available, in_files in (LEFT_BY_REBUILDS + 2 * UNIT, 0), (LEFT_BY_REBUILDS, UNIT):
+        monkeypatch.setattr(machine, "available_memory", lambda left=available: left)
+        array = memory.for_rebuilding(UNIT)
+        assert (array.nbytes, memory.on_disk) == (UNIT, in_files)
 
 
 @pytest.mark.parametrize("shape", [(1000,), (41, 30), (7, 3, 200)])

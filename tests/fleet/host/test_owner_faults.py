@@ -13,6 +13,7 @@ from samebits.errors import Diverged
 from samebits.fleet import transfers as t
 from samebits.fleet.host import acquire, update
 from samebits.fleet.host.acquire import ChainDamaged, MissedHash
+from samebits.fleet.host.memory import Memory
 from samebits.fleet.host.totals import Total
 from samebits.fleet.weight_coding import Rows
 from samebits.store import open_store
@@ -172,6 +173,23 @@ def test_a_hand_over_brings_the_intact_totals_of_a_step_under_way(is_intact, tmp
         lacking = t.Lacking(terms[1:] if is_intact else terms)
         assert ask(lambda at: t.Offer(at, first.id, number, terms), b"") == lacking
         fleet.go_on()
+
+
+def test_a_rebuild_has_one_array_for_all_steps_on_its_way(tmp_path, monkeypatch):
+    def for_rebuilding(memory, nbytes, real=Memory.for_rebuilding):
+        arrays.append(nbytes)
+        return real(memory, nbytes)
+
+    arrays = []
+    with Fleet(recorded(), tmp_path) as fleet:
+        fleet.stop_at(2)
+        assert len(fleet.chain) == 3
+        lost = fleet.owner_of(matrix().number)
+        owned = sum(fleet.owner_of(shard.number) is lost for shard in recorded().shards)
+        monkeypatch.setattr(Memory, "for_rebuilding", for_rebuilding)
+        fleet.kill(lost.name)
+        fleet.go_on()
+    assert len(arrays) == owned
 
 
 @pytest.mark.parametrize(("part", "loaded"), [(0, 0), (1, 0), (2, 1)])

@@ -1,6 +1,7 @@
 """Where an owner's totals and states lie. Every frame writes a total, so totals come first."""
 
 import math
+import threading
 import time
 import weakref
 from concurrent.futures import Future, wait
@@ -11,12 +12,13 @@ import numpy as np
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.fleet.host.coded_sums import CodedSums
-from samebits.system import disk_arrays, local_disk, machine, recycling
+from samebits.system import disk_arrays, local_disk, machine, pages, recycling
 
 LEAST_FILE_BYTES = 1 << 20
 DISK_SECONDS = 1.0  # for spooled frames to make room
 # A disk that makes no file in so long is passed over, but only if memory has this much to spare.
 HUNG_SECONDS, SPARE_BYTES = 5.0, 1 << 30
+LEFT_BY_REBUILDS = 3 << 29  # of the machine's memory, when they borrow some beyond the budget
 # Bytes a value, in both open steps. A coded total has about 1.1, and 2.3 in a run's first steps.
 PLAIN_TOTALS, CODED_TOTALS = 8, 3
 
@@ -35,6 +37,7 @@ class Memory:
         self._in_memory: dict[int, int] = {}
         self._in_files: dict[int, int] = {}
         self._overdue: Future[Array] | None = None
+        self._borrowing = threading.Lock()
         self.trusts_the_disk = True
 
     @property
@@ -65,6 +68,16 @@ class Memory:
                     break
                 return _counted(array, self._in_files)
         return _counted(recycling.empty(nbytes)[:], self._in_memory)
+
+    def for_rebuilding(self, nbytes: int) -> Array:
+        """A rebuild writes it once for each step, so it borrows any memory that is idle."""
+        with self._borrowing:
+            is_file = nbytes >= LEAST_FILE_BYTES and nbytes > self._room()
+            if is_file and machine.available_memory() > nbytes + LEFT_BY_REBUILDS:
+                array = pages.zeros(nbytes)
+                array.fill(0)  # so that the next rebuild sees what is left
+                return array
+        return self.empty(nbytes)
 
     def _in_a_file(self, nbytes: int) -> Array | None:
         """None if the disk hangs or spoils files, and memory can do without it."""

@@ -49,16 +49,23 @@ class State:
     """The `arrays` of `optimizer.state_shapes`, end to end in `data`.
 
     Its maker must `fill` or `seal` it. It then has `hashes`, unless it is only on the way to a
-    later step's.
+    later step's. Such a state has no other reader, so the next may be written `over` it.
     """
 
     def __init__(
-        self, spec: Spec, shard: StateShard, step: int, memory: Memory, is_hashed: bool = True
+        self,
+        spec: Spec,
+        shard: StateShard,
+        step: int,
+        memory: Memory,
+        is_hashed: bool = True,
+        over: "State | None" = None,
     ) -> None:
         self._spec, self.shard, self.step = spec, shard, step
         shapes = optimizer.state_shapes(spec, shard.info, shard.shape[0])
         *ends, values = accumulate(map(math.prod, shapes))
-        self.data = memory.empty(4 * values)
+        allocate = memory.empty if is_hashed else memory.for_rebuilding
+        self.data: Array = over.data if over else allocate(4 * values)
         self._has_a_file = memory.is_a_file(self.data)
         flat = np.split(self.data.view(np.float32), ends)
         self.arrays = [each.reshape(shape) for each, shape in zip(flat, shapes, strict=True)]

@@ -9,7 +9,7 @@ from functools import partial
 from samebits.arithmetic import kernels
 from samebits.arithmetic.floats import Array
 from samebits.fleet.host.memory import Memory
-from samebits.fleet.host.state import State
+from samebits.fleet.host.state import UNHASHED, State
 from samebits.fleet.host.workers import TILE, Workers
 from samebits.optim import matrices, muon, newton_schulz, optimizer
 from samebits.optim.optimizer import Decision
@@ -50,7 +50,10 @@ class Updater:
     def updated(
         self, spec: Spec, old: State, decision: Decision, gradient: Gradient, is_hashed: bool = True
     ) -> State:
-        """The state after that step. Raises `Diverged` if the old one has changed in memory."""
+        """The state after that step. Raises `Diverged` if the old one has changed in memory.
+
+        If neither has hashes, it takes the old one's place.
+        """
         info = old.shard.info
         if not info.trainable:
             old.check()
@@ -70,7 +73,8 @@ class Updater:
             optimizer.update(spec, info, decision, arrays, values, direction)
             self._workers.note_move()
 
-        return State(spec, old.shard, decision.step, self._memory, is_hashed).fill(write)
+        over = old if old.hashes is UNHASHED and not is_hashed else None
+        return State(spec, old.shard, decision.step, self._memory, is_hashed, over).fill(write)
 
     def _directions(self, spec: Spec, old: State, decision: Decision, gradient: Gradient) -> Array:
         directions, order = recycling.array(old.shard.shape, kernels.BF16), next(self._orders)
