@@ -205,6 +205,22 @@ def test_a_host_gives_what_it_has_in_an_owners_place(copies, since):
     assert answer == Weights(since) and rows.hash() == request.hash
 
 
+def test_a_host_copies_only_so_much_for_others_until_its_links_have_sent_it(monkeypatch):
+    scene, answers = Scene(1), []
+    scene.loop.run(10)
+    monkeypatch.setattr("samebits.fleet.host.weights.SERVED_BYTES", 2 * reads(3, 1).weights.nbytes)
+
+    def asks():
+        request = FetchWeights(3, 1, None, reads(3, 1).hash())
+        return scene.copies.serve(request, lambda *answer: answers.append(answer))
+
+    assert [asks(), asks(), asks()] == [True, True, False]
+    scene.loop.run()
+    assert len(answers) == 2 and not asks()
+    answers.clear()
+    assert asks()
+
+
 @pytest.mark.parametrize("copies", [1, 2])
 def test_a_flipped_difference_is_found_before_a_leaf_reads_it(copies):
     scene = Scene(copies)

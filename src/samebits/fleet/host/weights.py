@@ -5,6 +5,7 @@ waits in the spool, and is applied or undone between leaves. Every version's has
 """
 
 import random
+import weakref
 from collections import deque
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
@@ -27,6 +28,7 @@ from samebits.system.loop import Callback
 from samebits.system.spool import Bytes, Lost, Spool, Spooled
 
 MOST_MISSES = 6  # in a row, for one shard
+SERVED_BYTES = 128 << 20  # and one more answer, that a host copies in other owners' place
 _KNOWN_STEPS = 4
 _CHECK_BYTES = 64 << 20  # that one thread hashes at a time
 
@@ -80,6 +82,7 @@ class WorkingCopies:
         self._known = deque[OpenStep](maxlen=_KNOWN_STEPS)  # the latest first
         self._unreachable: dict[int, set[int]] = {}  # each open step's shards
         self._has_room = True  # to fetch ahead
+        self._served: dict[object, int] = {}  # the bytes of each answer that is on its way
         self.moves = 0
 
     def follow(self, steps: tuple[OpenStep, ...]) -> None:
@@ -165,26 +168,35 @@ class WorkingCopies:
 
     def serve(self, request: FetchWeights, reply: Reply) -> bool:
         """In an owner's place, if it can. The rows may move meanwhile, which their hash shows."""
+        if sum(self._served.copy().values()) >= SERVED_BYTES:
+            return False
         shard, new = self._shards[request.shard], request.hash
         known = (each for each in self._known if each.id.step == request.since)
         old = next((each.weights[request.shard] for each in known), None)
         fetched = next((x for x in shard.fetched if old and (x.old, x.new) == (old, new)), None)
         rows = {version: x for version, x in zip(shard.held, shard.rows, strict=True) if version}
 
-        def answer() -> tuple[Answer, Sequence[Buffer]]:
-            try:
-                if fetched:
-                    return Weights(request.since), [fetched.read()]
-            except Lost:
-                return Later(), []
+        def content() -> tuple[Answer, Sequence[Buffer]]:
+            if fetched:
+                return Weights(request.since), [fetched.read()]
             if old and old in rows:
-                since, buffers = request.since, weight_coding.difference(rows[old], rows[new])
-            else:
-                since, buffers = None, weight_coding.whole(rows[new])
-            return Weights(since), [b"".join(map(as_bytes, buffers))]
+                return Weights(request.since), weight_coding.difference(rows[old], rows[new])
+            return Weights(None), weight_coding.whole(rows[new])
+
+        def answer(key: object) -> tuple[Answer, Sequence[Buffer]]:
+            try:
+                message, buffers = content()
+            except Lost:
+                del self._served[key]
+                return Later(), []
+            payload = np.concatenate([np.frombuffer(as_bytes(x), np.uint8) for x in buffers])
+            self._served[key] = payload.nbytes
+            weakref.finalize(payload, self._served.pop, key)
+            return message, [payload]
 
         if fetched or new in rows:
-            self._threads.run(answer, lambda answered: reply(*answered))
+            self._served[key := object()] = shard.rows[0].weights.nbytes
+            self._threads.run(partial(answer, key), lambda answered: reply(*answered))
         return bool(fetched or new in rows)
 
     def _copy_for(self, step: int) -> int:
