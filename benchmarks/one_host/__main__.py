@@ -182,7 +182,7 @@ def limit_to(nbytes: int) -> Limit | WholeMachine:
 @click.option("--save-job", type=Path, help="Only write the job, for a machine without PyTorch.")
 def main(config, overrides, ranks, gib, limit_gib, no_limit, hosts, lose, leaves, save_job):
     job = (
-        load(config, overrides)[0]
+        load(config, ["train.ramp=[]", *overrides])[0]
         if config.suffix == ".toml"
         else pickle.loads(config.read_bytes())
     )

@@ -54,6 +54,7 @@ def main(
     hosts: int,
     changes: int,
     gap: float,
+    half_at: float | None,
     speed: float | None,
     calm: int,
     lose_all: bool,
@@ -70,7 +71,8 @@ def main(
         raise click.UsageError(f"{hosts} hosts need {hosts} cores, not {len(cores)}.")
     if begun_by and compare:
         raise click.UsageError("The reference has this release's spec, so add --no-compare.")
-    plan, spec = schedule.plan(seed, changes, gap, hosts), load(config, overrides)[0].spec
+    plan = schedule.plan(seed, changes, gap, hosts, half_at)
+    spec = load(config, overrides)[0].spec
     sets = [f"--set={each}" for each in overrides]
     with ThreadPoolExecutor(hosts) as threads:
         row_seconds = list(threads.map(partial(_time_alone, [f"--config={config}", *sets]), cores))
@@ -97,7 +99,7 @@ def main(
             _steps_later(fleet, WARM_UP + calm)
             start = time.time()
             lives = [life.played(start, speed) for life in plan]
-            _play(fleet, lives, cores, start + changes * gap / speed)
+            _play(fleet, lives, cores, start + schedule.seconds(changes, gap, half_at) / speed)
             _steps_later(fleet, 1)
             with (folder / "log.out").open("w") as file, redirect_stdout(file):
                 for number, life in enumerate(lives):

@@ -31,12 +31,13 @@ def main(
     hosts: int,
     changes: int,
     gap: float,
+    half_at: float | None,
     index: int,
     start: float,
     speed: float,
     command: Sequence[str],
 ) -> None:
-    plan = schedule.plan(seed, changes, gap, hosts)
+    plan = schedule.plan(seed, changes, gap, hosts, half_at)
     host = None
     try:
         for life in (each.played(start, speed) for each in plan if each.core == index):
@@ -50,7 +51,7 @@ def main(
             if life.taken < math.inf:
                 _wait_until(life.taken)
                 _signal_all(host, signal.SIGSTOP)
-        _wait_until(start + changes * gap / speed)
+        _wait_until(start + schedule.seconds(changes, gap, half_at) / speed)
     finally:
         _end(host)
 

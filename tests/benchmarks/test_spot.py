@@ -28,6 +28,16 @@ def test_three_short_runs_have_each_notice_once():
     assert sorted(round(x.taken - x.warned) for x in lost) == [0, 30, 120]
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_half_of_a_full_fleet_goes_silent_after_the_other_changes(seed):
+    lives = schedule.plan(seed, changes=6, gap=240, cores=64, half_at=1500)
+    before = [x for x in lives if x.taken >= 1500]
+    assert sum(x.comes < 0 for x in lives) == 64 and max(x.comes for x in lives) < 1500
+    assert sum(x.warned == x.taken == 1500 for x in before) == len(before) // 2
+    with pytest.raises(SystemExit, match="The other changes end after"):
+        schedule.plan(seed, changes=6, gap=240, cores=64, half_at=100)
+
+
 def account_of(lives, *later):
     """Steps have 10 rows, and each machine computes one a second. Five steps have taken 10 s."""
     ends = [*((10 * step, step) for step in range(1, 6)), *later]
