@@ -4,7 +4,9 @@ import signal
 
 import pytest
 
-from tests.cluster.real import kill
+from samebits.job import load
+from samebits.optim.state_shards import shards_of
+from tests.cluster.real import CONFIG, kill
 from tests.fleet.real import process_of, processes_of, signal_all
 
 pytestmark = pytest.mark.slow
@@ -33,6 +35,16 @@ def test_a_killed_host(run, copies):
     before = processes_of(*survivors)
     signal_all(signal.SIGKILL, lost)
     outlives(run, survivors, before)
+
+
+def test_shards_that_fit_nowhere_wait_for_enough_joiners(run):
+    values = sum(shard.size for shard in shards_of(load(CONFIG, run.overrides)[0].spec))
+    run.shape(capacity=int(0.49 * values))
+    *survivors, lost = run.begin(3)
+    before = processes_of(*survivors)
+    signal_all(signal.SIGKILL, lost)
+    run.wait(lambda: "lack the memory and disk" in survivors[0].output, "a notice")
+    outlives(run, survivors, before, [*survivors, *run.hosts(2)])
 
 
 def test_heirs_go_forward_through_adamw(run):

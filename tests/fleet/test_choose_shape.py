@@ -81,3 +81,11 @@ def test_the_9b_model_is_refused_where_neither_disk_nor_memory_holds_its_states(
     with pytest.raises(NoMemory):
         chosen(spec, 30.5, 64, disk=10**9)
     assert chosen(spec, 30.5, 256, disk=10**9).attention_disk_bytes < 10**9
+
+
+def test_a_shapes_capacity_holds_its_own_load_and_ends_with_its_memory_and_disk(spec):
+    values = sum(info.real_size for info in spec.graph.parameters)
+    shape = chosen(spec, 12, disk=5 * 10**9)
+    assert values / 16 < shape.capacity < (shape.owner_bytes + shape.disk_bytes) / 32
+    assert chosen(spec, 12, diskless=True).capacity > values / 8
+    assert chosen(spec, 200).capacity is None

@@ -161,7 +161,10 @@ def _with_disk(shape: Shape, sizes: "_Sizes", host: HostShape) -> Shape:
     left = max(disk - max(sizes.owner - shape.owner_bytes, 0), 0)
     results = sum(sizes.attention) * shape.replicas
     attention = min(results, left) if 0 < shape.attention_bytes < results else 0
-    return replace(shape, disk_bytes=disk - attention, attention_disk_bytes=attention)
+    capacity = sizes.capacity(shape.owner_bytes + disk - attention)
+    return replace(
+        shape, disk_bytes=disk - attention, attention_disk_bytes=attention, capacity=capacity
+    )
 
 
 class _Sizes:
@@ -177,7 +180,9 @@ class _Sizes:
             """The least loaded host takes the next shard, so hosts differ by about half of one."""
             return min(1.0, 1 / hosts + self._largest / 2 / values)
 
-        self.owner_of_all = STATES * checkpoint_bytes(spec) + (PLAIN_TOTALS + CODED_TOTALS) * values
+        self._all_values = sum(shard.size for shard in shards_of(spec))
+        self._least_of_all = STATES * checkpoint_bytes(spec) + CODED_TOTALS * values
+        self.owner_of_all = self._least_of_all + PLAIN_TOTALS * values
         self.owner = int(owned(hosts) * self.owner_of_all)
         of_survivors = owned(math.ceil(SURVIVING * hosts))
         self.owner_of_survivors = int(of_survivors * self.owner_of_all)
@@ -192,6 +197,11 @@ class _Sizes:
         self.least_spool = max(int(LEAST_FRAMES * CODED_BYTES * self._largest), 1 << 26)
         # For a lone host's frames of both open steps. A run's first ones are several times larger.
         self.spool = max(OPEN_STEPS * graph.leaves * 4 * values, self.least_spool)
+
+    def capacity(self, nbytes: int) -> int | None:
+        """The values that an owner can hold in so many bytes, unless that is all of them."""
+        fitting = self._all_values * nbytes // self._least_of_all
+        return fitting if fitting < self._all_values else None
 
     def memory(self, shape: Shape) -> Memory:
         graph = self._graph

@@ -265,7 +265,8 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     `facts` has those that changed after the report that the table's leader had heard, and a leader
     that has heard none gets the last `roster` and `commit` too. The host has `room` for so many
     more leaves, of the steps that it is `ready` for. Its transfers with the `stalled` hosts don't
-    move. `moves` grows whenever its work on a shard gets on, as by a file or an update.
+    move. `moves` grows whenever its work on a shard gets on, as by a file or an update. It
+    can own a `capacity` of so many values, or with None all shards.
     """
 
     number: int
@@ -279,6 +280,7 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     roster: Roster | None = None
     commit: Commit | None = None
     checked: Checked = Checked()
+    capacity: int | None = None
 
 
 class Differed(Struct, frozen=True, tag=True):

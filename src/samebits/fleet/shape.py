@@ -15,7 +15,8 @@ class Shape(Struct, frozen=True, omit_defaults=True):
 
     Three things have so many bytes of memory, and beyond that use the disk: frames that wait in
     the spool, an owner's states and totals, and the results of attention that would be recomputed.
-    The first two share `disk_bytes` with the weights' differences.
+    The first two share `disk_bytes` with the weights' differences. States and totals have room
+    for a `capacity` of so many values, or with None for all shards.
     """
 
     tp: int = 1
@@ -30,6 +31,7 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     attention_disk_bytes: int = 0
     shortened: int = MOST_SHORTENED
     isa: str | None = None
+    capacity: int | None = None
 
     @property
     def ranks(self) -> int:

@@ -152,7 +152,7 @@ class FleetRanks(Ranks):
 
     def _report(self):
         checked = m.Checked(confirmed=self.confirmed, differs=self.differs)
-        report = replace(self.toy.report(), checked=checked)
+        report = replace(self.toy.report(), checked=checked, capacity=self.plan.shape.capacity)
         news = replace(report, number=0)
         if news != self._last or self.now >= self._report_at:
             self._last, self._report_at = news, self.now + 1

@@ -31,10 +31,11 @@ KINDS = {
 
 
 class ToyPlanner:
-    """The hosts that are `too_small` have no room for the job."""
+    """The hosts that are `too_small` have no room for the job. The others get one `shape`."""
 
     def __init__(self):
         self.too_small = set()
+        self.shape = Shape()
 
     def serves(self, hosts, has_checkpoint):
         return True
@@ -43,7 +44,7 @@ class ToyPlanner:
         return toy_spec()
 
     def shapes(self, hosts):
-        return [None if host.name in self.too_small else Shape() for host in hosts]
+        return [None if host.name in self.too_small else self.shape for host in hosts]
 
 
 class FleetPromises(chains.ChainPromises):

@@ -73,6 +73,7 @@ class HostProcess:
         self._loop, self._me, self._note_move = loop, me.name, note_move
         self._table = Table(Serial(), 0)
         self._moves, self._is_advancing = 0, False
+        self._capacity = shape.capacity
         self._held = HeldRequests(loop)
         self._disk = DiskShares(job.spec, shape, me.name)
         self._reports = Reports(loop, self._state, send)
@@ -180,6 +181,7 @@ class HostProcess:
             self._peers.stalled(),
             self._owner.moves,
             checked=self._checks.checked(),
+            capacity=self._capacity,
         )
 
     def _changed(self) -> None:

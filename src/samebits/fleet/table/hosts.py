@@ -13,6 +13,7 @@ class FleetHost(NamedTuple):
     member: Member
     cores: int = 1
     leaves_at: float = math.inf
+    capacity: int | None = None  # of its shape, if this leader chose that
 
     @property
     def is_leaving(self) -> bool:
@@ -38,6 +39,10 @@ class HostView:
     @property
     def has_reported(self) -> bool:
         return self.report.number > 0
+
+    @property
+    def capacity(self) -> int | None:
+        return self.report.capacity if self.has_reported else self.host.capacity
 
     @property
     def room(self) -> int:

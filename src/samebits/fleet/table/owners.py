@@ -1,5 +1,6 @@
 """Which host owns each shard. One moves only if its owner goes, or to even out the loads."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
@@ -13,12 +14,16 @@ Cores = Mapping[str, float]  # of the hosts that may get shards
 
 
 class Owners:
-    """`of` has each shard's ownership. `handed` has the tenure that its donor had."""
+    """`of` has each shard's ownership. `handed` has the tenure that its donor had.
+
+    No move takes a host past its entry in `capacities`, in values.
+    """
 
     def __init__(self, sizes: Sequence[int], next_serial: Callable[[], Serial]) -> None:
         self._sizes, self._next_serial = sizes, next_serial
         self.of = [Ownership("", Serial())] * len(sizes)
         self.handed: dict[int, Serial] = {}
+        self.capacities: Mapping[str, int] = {}
         self._largest_first = sorted(range(len(sizes)), key=lambda shard: -sizes[shard])
 
     def adopt(self, owners: Sequence[Ownership]) -> None:
@@ -34,11 +39,13 @@ class Owners:
 
     def replace_the_gone(
         self, staying: Cores, is_here: Callable[[str], bool], has_state: Callable[[int], bool]
-    ) -> None:
+    ) -> bool:
         """Gives the largest such shard to the host that has least to acquire, and so on.
 
         A commit waits for the slowest heir, and a hand-over that is cut short becomes a rebuild. So
         all hosts share that work, even if a joiner owns less.
+
+        Returns False, and moves none, if some shard fits on no host.
         """
         for shard, owner in enumerate(self.of):
             if owner.donor and (has_state(shard) or not is_here(owner.donor)):
@@ -46,7 +53,7 @@ class Owners:
                 self.handed.pop(shard, None)
         orphans = [x for x in self._largest_first if self.of[x].host not in staying]
         if not (orphans and staying):
-            return
+            return True
         loads, acquiring = Counter(self.loads()), Counter[str]()
         for shard, owner in enumerate(self.of):
             if not has_state(shard):
@@ -55,17 +62,23 @@ class Owners:
         def burden(size: int, host: str) -> tuple[float, float, str]:
             return (acquiring[host] + size) / staying[host], loads[host] / staying[host], host
 
+        moves = []
         for shard in orphans:
             hands_over = is_here(self.of[shard].host) and has_state(shard)
-            heir = min(staying, key=partial(burden, self._sizes[shard]))
+            if not (able := [x for x in staying if self._fits(x, loads[x] + self._sizes[shard])]):
+                return False
+            heir = min(able, key=partial(burden, self._sizes[shard]))
             loads[heir] += self._sizes[shard]
             acquiring[heir] += self._sizes[shard]
-            self._move(shard, heir, hands_over)
+            moves.append((shard, heir, hands_over))
+        for move in moves:
+            self._move(*move)
+        return True
 
     def even_out(self, cores: Cores, can_move: Callable[[int], bool]) -> None:
         """Moves shards from the most loaded hosts, if that lowers the larger of the two loads."""
-        held = self.loads()
-        loads = {host: held.get(host, 0) / count for host, count in cores.items()}
+        held = Counter(self.loads())
+        loads = {host: held[host] / count for host, count in cores.items()}
         mean = sum(self._sizes) / max(sum(cores.values()), 1)
         intake, given = dict.fromkeys(cores, INTAKE * mean), Counter[str]()
         most_given = INTAKE * sum(self._sizes) / max(len(cores), 1)
@@ -74,16 +87,22 @@ class Owners:
             is_loaded = loads.get(donor, 0) > UNEVEN * mean and given[donor] < most_given
             if not (intake and is_loaded and can_move(shard)):
                 continue
-            heir = min(intake, key=loads.__getitem__)
+            if not (able := [x for x in intake if self._fits(x, held[x] + size)]):
+                continue
+            heir = min(able, key=loads.__getitem__)
             gain = size / cores[heir]
             if (loads[heir] + gain) * UNEVEN < loads[donor]:
                 self._move(shard, heir, hands_over=True)
                 given[donor] += size
                 loads[donor] -= size / cores[donor]
                 loads[heir] += gain
+                held[heir] += size
                 intake[heir] -= gain
                 if intake[heir] <= 0:
                     del intake[heir]
+
+    def _fits(self, host: str, values: int) -> bool:
+        return values <= self.capacities.get(host, math.inf)
 
     def _move(self, shard: int, heir: str, hands_over: bool) -> None:
         """An owner that has no state yet passes on its own donor."""

@@ -38,7 +38,8 @@ class FleetTable:
 
     The hosts' processes began in generation `fleet`. If that is an earlier one, it takes over what
     they hold. No leaf after step `until` is given out, and the caller may lower that. After a
-    `failure`, such as a step that isn't finite, nothing more is decided.
+    `failure`, such as a step that isn't finite, nothing more is decided. Nor is it while the table
+    `lacks_room`, since some shard of a host that has gone fits on no other.
     """
 
     def __init__(
@@ -75,7 +76,7 @@ class FleetTable:
         self._whole: tuple[list[m.Hashes], tuple[Shard, ...]] | None = None
         self._committing: list[m.Hashes] = []
         self._concluded = m.Serial()
-        self._may_even_out = False
+        self._may_even_out = self.lacks_room = False
         self._to_drop: dict[str, str] = {}
         self.owing: set[str] = set()  # the hosts that have work to do on a shard
         self._step_began = now
@@ -143,6 +144,9 @@ class FleetTable:
                 return
             self._roll_call_until, self._taken_over = None, tuple(self._owners.of)
         self._place_shards()
+        if self.lacks_room:
+            self._whole, self._to_drop = None, {}
+            return
         self._note_leaves(now)
         self.failure = self.failure or self._leaves.difference
         try:
@@ -254,10 +258,13 @@ class FleetTable:
             started = staying
         owning = {owner.host for owner in self._owners.of}
         heirs = {name: n for name, n in staying.items() if name in started or name in owning}
-        self._owners.replace_the_gone(
-            heirs or staying, self._hosts.__contains__, self._status.has_state
+        if any(owning):  # The first loads are those that the hosts' shapes were chosen for.
+            self._owners.capacities = {x.name: x.capacity for x in views if x.capacity is not None}
+        self.lacks_room = not any(
+            self._owners.replace_the_gone(each, self._hosts.__contains__, self._status.has_state)
+            for each in (heirs or staying, staying)
         )
-        if self._may_even_out:
+        if self._may_even_out and not self.lacks_room:
             # A joiner's link is busy with its first weights, and an unsaved shard has two states.
             able = {x: n for x, n in started.items() if x in owning or self._hosts[x].report.ready}
             unsaved = {shard for save in self._saves.wanted() for shard in save.missing}

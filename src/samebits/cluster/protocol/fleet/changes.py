@@ -77,10 +77,9 @@ class Changes:
             if member and member.pong.leaving and hands_over:
                 leaves_at = self._works_until(member)
             address = f"{peer.address.rpartition(':')[0]}:{peer.ports[0]}"
-            cores = stay.ranks * stay.threads
-            hosts.append(
-                FleetHost(fleet.Member(name, address, peer.key, peer.hostname), cores, leaves_at)
-            )
+            known_as = fleet.Member(name, address, peer.key, peer.hostname)
+            capacity = stay.shape.capacity if stay.shape else None
+            hosts.append(FleetHost(known_as, stay.ranks * stay.threads, leaves_at, capacity))
         self._leavers = {host.member.name for host in hosts if host.is_leaving}
         self._tracker.table.set_members(hosts, self._context.now)
         self._tracker.workers = list(self._members.working)

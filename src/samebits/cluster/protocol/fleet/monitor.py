@@ -25,6 +25,8 @@ from samebits.fleet.table.steps import UnvouchedState
 from samebits.store.log.entries import RunState
 from samebits.trust.self_tests import FailedTest
 
+NO_ROOM = "the hosts that stay lack the memory and disk for all shards"
+
 
 class FleetMonitor:
     """A generation that ends may leave its processes to the next, which then `keeps_the_fleet`.
@@ -55,6 +57,7 @@ class FleetMonitor:
         self._stop_after: int | None = None  # the step that was committed when a stop was wanted
         self._left: tuple[float, int] | None = None  # the time and step of this leader's notice
         self._tables_at = 0.0
+        self._full_since: float | None = None  # while some shards fit on no host
         policy.restarts.on_begin(context.now)
         self._changes.tell_the_table()
 
@@ -194,8 +197,23 @@ class FleetMonitor:
             self._end(changes.last_loss)
         elif here < needed or here < len(membership.absent):  # It may have to give way.
             self._end(changes.last_loss, keeps_the_fleet=True)
+        elif self._has_waited_for_room():
+            self._end(NO_ROOM)
         elif stall := self._watchdog.find_stall():
             self._on_stall(*stall)
+
+    def _has_waited_for_room(self) -> bool:
+        """A joiner costs far less than new shapes, for which all hosts begin again."""
+        now, watchdog = self._context.now, self._context.setup.settings.cluster.watchdog
+        if not self.tracker.table.lacks_room:
+            self._full_since = None
+            return False
+        if self._full_since is None:
+            self._full_since = now
+            text = f"Waiting for more hosts, for up to {watchdog:g} s: {NO_ROOM}."
+            self._membership.tell_all(m.Notice(text))
+        self.tracker.moved_at = now  # No host is to blame.
+        return now >= self._full_since + watchdog
 
     def _on_stall(self, trouble: m.Trouble, stuck: list[str]) -> None:
         """If all wait for some hosts, only those start again, even if none can be spared."""
