@@ -94,6 +94,7 @@ Every write and read of a spool now runs on a thread of its own, under one rule 
 | a bit flipped in each sector | 6 | 0 | 0 |
 
 With all disks frozen, each new process waited for its first state's file, until four generations had failed. A state now goes to memory after 5 s, if the machine has a GiB to spare.
+A state whose file has changed is [now rebuilt](fleet-store.md#a-state-whose-file-has-changed), but this table wasn't measured again.
 
 ## A total's check had no places
 
@@ -102,7 +103,6 @@ Each value now has an odd weight for its row and one for its column. That takes 
 
 ## What remains
 
-- A flip in a state's file restarts every host's processes. The owner could drop that state, and rebuild it.
 - These hosts had memory to fall back on. A 9B host among 64 has none, so a disk that fills or fails later costs that host.
 - A state's file is closed on the host process's loop, which a slow disk holds up.
 - No test had a real disk that was slow, nor a real shortage of page cache.
