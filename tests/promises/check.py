@@ -16,6 +16,7 @@ MECHANISMS = ("held", "muon", "helping")
 AIMS = {"tight_saves": "spilled shards", "held_directions": "held directions"}
 AIMS |= {"stateless_joiners": "stateless joiners", "old_authors": "old authors"}
 AIMS |= {"skipped_padding": "short passes", "slow_backups": "outrun backups"}
+AIMS |= {"poisoned_pages": "poisoned pages"}
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 MISSED = r"This host missed the steps after (\d+) and before (\d+)"
@@ -169,7 +170,7 @@ def only_what_is_committed_is_shown(history):
     idle = {e["number"]: e["layout"]["ranks"].count(0) for e in history.logged("generation")}
     told_of = ((e["client"], re.search(MISSED, e["text"])) for e in history.of["line"])
     gaps = {(who, *map(int, said.groups())) for who, said in told_of if said}
-    gaps = {gap for gap in gaps if members.was_away(history, *gap[1:])}
+    gaps = {gap for gap in gaps if members.was_away(history, *gap)}
     joins = set(members.positions_of_changes(history))
     places, behind, rechecks = {}, defaultdict(set), voids.rechecks(history)
     for line in history.said:

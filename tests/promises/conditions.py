@@ -1,6 +1,7 @@
 """Gives a small job's hosts the conditions of a large one, so that it takes the same code paths."""
 
 import errno
+import json
 import os
 import random
 import threading
@@ -19,6 +20,7 @@ SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 7.0
 ALL_UPDATES_SECONDS = 16.0  # of a step, on one host
 SLOW_OWNER = 3  # times as slow
 TERMS_A_LEAF = 25
+POISON, RECYCLED_BYTES = 0x4B, 64 << 20
 SHARD_SECONDS, BACKUP_SECONDS = 0.2, 1.5
 EVALUATION_SECONDS, UPDATE_SECONDS = 18.0, 1.0
 
@@ -56,15 +58,31 @@ def very_long_steps(file):
 
 
 def fleet_step(config):
-    """A small job takes the fleet's step. Its leaves take a while, so faults land within steps."""
+    """A small job takes the fleet's step. Its leaves take a while, so faults land within steps.
+
+    In the file `opened`, each host writes down every step that it was told to work on.
+    """
     from samebits.fleet.compute.stream import Stream
+    from samebits.fleet.host.process import HostProcess
     from tests.fleet import switch
+
+    def init(host, loop, job, store, me, *more, real=HostProcess.__init__):
+        who.update(session=os.getsid(0), host=me.name, fleet=me.fleet)
+        real(host, loop, job, store, me, *more)
+
+    def follow(host, table, real=HostProcess.follow):
+        if table.commit:
+            steps = [each.id.step for each in table.commit.open]
+            with Path(config).with_name("opened").open("a") as file:
+                file.write(json.dumps(who | {"steps": steps}) + "\n")
+        real(host, table)
 
     def begin_slowly(*arguments, begin=Stream.begin_leaf):
         time.sleep(FLEET_LEAF_SECONDS)
         begin(*arguments)
 
     switch.turn_on()
+    who, HostProcess.__init__, HostProcess.follow = {}, init, follow
     Stream.begin_leaf = begin_slowly
 
 
@@ -133,6 +151,25 @@ def lean_shapes(config):
     mock.patch.object(memory, "LEAST_FILE_BYTES", 1 << 14).start()  # It fails if that has moved.
     choice.choose_shape = choose_shape
     _count_calls(SavedTotals, "write", "saved totals", config)
+
+
+def poisoned_pages(config):
+    """A host recycles small arrays too, and overwrites each as it is freed.
+
+    So whatever still reads one, or reads a new one before writing it, gets wrong bits.
+    """
+    from samebits.system import recycling
+
+    def give_back(room, real=recycling._give_back):
+        room.mapping[room.start : room.start + room.size] = bytes([POISON]) * room.size
+        real(room)
+
+    def keep(_, real=recycling.keep):
+        real(RECYCLED_BYTES)
+        with Path(config).with_name("reached").open("a") as file:
+            file.write("poisoned pages\n")
+
+    mock.patch.multiple(recycling, LEAST_BYTES=4096, _give_back=give_back, keep=keep).start()
 
 
 def wrong_clocks(_):

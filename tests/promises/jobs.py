@@ -56,6 +56,11 @@ data = {kind="zipf", seq=8}
 model = {kind="llama", dim=192, layers=6, heads=4, kv_heads=4, ffn=512, vocab=257}
 data = {kind="zipf", seq=4}
 """,
+    # Each large matrix has 2M values, so its update has several threads and its pages are recycled.
+    "broad": """
+model = {kind="llama", dim=256, layers=1, heads=4, kv_heads=2, ffn=8192, vocab=8192, tied=true}
+data = {kind="zipf", seq=4}
+""",
     # Every recipe that sends or keeps something of its own. Its batch and mixture keep changing.
     "recipes": """
 model = {kind="llama", dim=128, layers=2, heads=4, kv_heads=2, ffn=256, vocab=99, dropout=0.1}
@@ -153,11 +158,11 @@ HOSTS = {
     "fed": {"tp": [None, 1, 1]},
 }
 BATCHES = {"wide": [3, 4, 6], "heavy": [3, 4, 6], "crowd": [17, 24], "bulky": [4, 6]}
-BATCHES |= {"uneven": [7, 8, 10], "spot": [18, 24]}
+BATCHES |= {"uneven": [7, 8, 10], "spot": [18, 24], "broad": [5, 6]}
 LINKS = {"bulky": "100mbit"}
 DISKS = {None: "256m", "recipes": "512m", "uneven": "2g", "claimed": "1g", "late": "1g"}
 DISKS |= {"staged": "1g", "experts": "1g", "hybrid": "1g", "lora": "1g", "fed": "256m"}
-DISKS |= {"spot": "256m", "padded": "1g"}
+DISKS |= {"spot": "256m", "padded": "1g", "broad": "4g"}
 # Only traces show who had leaves, and which of the mechanisms that change no bit were at work.
 # Every storm traces each generation's start and first step, and these trace more.
 TRACES = {"uneven": {"trace.first": 1, "trace.last": 1000000}}

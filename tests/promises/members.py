@@ -1,7 +1,7 @@
 """The promises of the fleet's step in docs/reference/protocol.md, as pure tests of a record."""
 
 import json
-from collections import Counter
+from collections import Counter, defaultdict
 
 OPEN_STEPS = 2
 GROWTH = {"kB": 3 << 10, "threads": 4, "files": 4}
@@ -27,7 +27,7 @@ def is_first_base(checkpoint):
 
 
 def at_work(lineup):
-    return {host["name"] for host in lineup["hosts"] if host.get("address")}
+    return {host["name"] for host in lineup.get("hosts", ()) if host.get("address")}
 
 
 def positions_of_changes(history):
@@ -42,11 +42,13 @@ def positions_of_changes(history):
             yield entry["generation"], step
 
 
-def was_away(history, after, before):
-    """Whether the log has a host as gone from a fleet between those steps."""
+def was_away(history, client, after, before):
+    """Whether the log has that client's host as gone from a fleet between those steps."""
+    names = {each["host"] for each in history.of["opened"] if each["client"] == client}
     for _, lineup, entry in lineups(history):
         is_between = any(after < each["step"] <= before for each in entry.get("records", ()))
-        if is_between and len(at_work(lineup)) < len(lineup["hosts"]):
+        gone = {host["name"] for host in lineup.get("hosts", ())} - at_work(lineup)
+        if is_between and names & gone:
             return True
     return False
 
@@ -82,6 +84,21 @@ def the_log_names_every_author(history):
             for record in entry["records"]:
                 if {len(record["rows"]), len(record["compute"])} != {len(lineup["hosts"])}:
                     yield f"step {record['step']} has the rows {record['rows']} of other hosts"
+
+
+def the_log_names_whoever_knew_a_step_as_open(history):
+    """Invariant 3, to the step. The log alone can't tell when a host went, but the host can."""
+    knew = defaultdict(set)
+    for each in history.of["opened"]:
+        for step in each["steps"]:
+            knew[each["fleet"], step].add(each["host"])
+    for generation, lineup, entry in lineups(history):
+        for record in entry.get("records", ()) if "fleet" in generation else ():
+            hosts = knew[generation["fleet"], record["step"]]
+            if not hosts:
+                yield f"no host has written down that it worked on step {record['step']}"
+            if unnamed := hosts - {host["name"] for host in lineup["hosts"]}:
+                yield f"{sorted(unnamed)} may have had a part in step {record['step']}, unnamed"
 
 
 def a_fleet_outlives_only_its_leader(history):
@@ -159,6 +176,7 @@ def summary(history):
 PROMISES = [
     a_change_of_hosts_ends_no_process_of_another,
     the_log_names_every_author,
+    the_log_names_whoever_knew_a_step_as_open,
     a_fleet_outlives_only_its_leader,
     every_step_is_saved_before_the_next,
     kept_time_is_no_more_than_has_passed,

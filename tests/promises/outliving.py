@@ -1,8 +1,9 @@
 """Makes any kind of storm take the fleet's step, and adds the rounds that a fleet must outlive."""
 
+import json
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
-from tests.promises.bad import environment
+from tests.promises.bad import environment, illness
 from tests.promises.fleet import Fleet
 from tests.promises.storm import MACHINES
 
@@ -46,6 +47,13 @@ class Outliving(Fleet):
         self._calm(least=2)
         self._stop_everything()
         return self._calm()
+
+    def _audit(self):
+        clients = {client.pid: client.number for client in self.clients}
+        for line in sorted(set((illness(self.folder / "opened") or "").splitlines())):
+            facts = json.loads(line)
+            self.note("opened", client=clients[facts.pop("session")], **facts)
+        super()._audit()
 
     def _spare(self, strike):
         """`strike` gets four hosts, the leader first, and returns those whose processes may end."""

@@ -39,8 +39,15 @@ PLANTED = ("long_steps", "very_long_steps", "upload_turns")
 PLANTED += ("tight_saves", "held_directions", "shaky_mount", "stateless_joiners")
 PLANTED += ("old_authors", "forgotten_hosts", "skipped_padding", "long_evaluations")
 PLANTED += ("lean_shapes", "wrong_clocks", "dear_updates", "slow_store", "unhurried")
-CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full", "int8_max")
+PLANTED += ("poisoned_pages",)
+CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
 CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups", "two_stages", "unequal_hosts")
+CONDITIONS += ("adamw", "int8_max")
+EDITS = {
+    "int8_full": ('precision = ".*"', 'precision = "int8-full"'),
+    "int8_max": ('precision = ".*"', 'precision = "int8-max"'),
+    "adamw": ('kind ?= ?"muon"', 'kind = "adamw"'),
+}
 MEMBERS = ("host", "twin", "bad", "finisher", "misfit", "small")
 PROBES = {
     "status": ["status", "--json"],
@@ -95,10 +102,8 @@ class Storm(Recorder):
             self.settings.pop("checkpoint.seconds", None)
         if "overlapping_saves" in self.conditions:  # With `tight_saves`, one is always under way.
             self.settings["checkpoint.every"] = 1
-        for name in {"int8_full", "int8_max"}.intersection(self.conditions):
-            line = f'precision = "{name.replace("_", "-")}"'
-            text = re.sub('precision = ".*"', line, self.config.read_text())
-            self.config.write_text(text)
+        for name in set(self.conditions) & EDITS.keys():
+            self.config.write_text(text := re.sub(*EDITS[name], self.config.read_text()))
             self.events[0]["config"] = text
         with ExitStack() as stack:
             self._build(stack)

@@ -33,9 +33,7 @@ class Place:
         self.store = open_store(self.url)
 
     def files(self, folder):
-        """A kill may leave the empty, hidden object by which a command tries the place out."""
-        found = {x: bytes(self.store.read(f"{folder}/{x}")) for x in self.store.files(folder)}
-        return {name: data for name, data in found.items() if data or not name.startswith(".")}
+        return {x: bytes(self.store.read(f"{folder}/{x}")) for x in self.store.files(folder)}
 
     def run(self, *words, how=None, aim="PUT|POST|DELETE", number=0):
         """The fault comes with that request's answer. Returns the code, or None if none came."""
@@ -63,10 +61,16 @@ class Place:
             line = [str(word).replace("OUT", f"{self.url}/out{number}") for word in words]
             code = self.run(*line, how=how, number=number)
             files = self.files(f"out{number}")
+            # A command first tries the place out with an empty object, which it deletes at once.
+            probes = {x: b"" for x in files if re.fullmatch(r"\..+\.\d+\.partial", x)}
+            assert not probes or (code and number == 0 and len(probes) == 1 and files == probes)
+            files = {} if probes else files
             assert is_whole(files) or (code and marker not in files)
             if code:
                 self.run(*line, *["--overwrite"] * bool(files))
-            assert is_whole(self.files(f"out{number}"))
+            assert is_whole(
+                {x: y for x, y in self.files(f"out{number}").items() if x not in probes}
+            )
             if code is None:
                 assert number
                 break
@@ -135,7 +139,7 @@ def test_a_model_whose_download_was_cut_short_trains_to_the_same_bits(place, run
     for out in place.folder / "model", f"{place.url}/model":
         place.run("export", run, out, AS_LLAMA)
     _, due = digests(place.folder / "model", -1)
-    for number in count(0, 3):
+    for number in count():
         code, found = digests(f"{place.url}/model", number, how)
         assert found == due and len(due) == 3
         if code is None:

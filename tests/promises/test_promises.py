@@ -470,7 +470,13 @@ def forget_who_has_gone(entries):
         entry["hosts"] = [host for host in entry["hosts"] if host["address"]]
 
 
+def open_a_step_more(record):
+    for event in events(record, "opened"):
+        event["steps"] += [step + 1 for step in event["steps"]]
+
+
 FLEET_DOCTORS = [
+    (open_a_step_more, members.the_log_names_whoever_knew_a_step_as_open, "unnamed"),
     (
         put("processes", {}, after=[]),
         members.a_change_of_hosts_ends_no_process_of_another,

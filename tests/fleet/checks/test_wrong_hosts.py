@@ -126,11 +126,11 @@ def test_a_host_that_is_wrong_from_the_start_is_barred(fleet, errs):
     fleet.ends_right()
 
 
-@pytest.mark.parametrize("errs", ["backward", "update"])
+@pytest.mark.parametrize("errs", ["backward", "update", "backward grossly", "update grossly"])
 def test_a_wrong_joiner_voids_the_steps_since_it_came(fleet, errs):
     fleet.begin_on()
     fleet.clears(5)
-    fleet.add("bad", f"{errs} grossly")
+    fleet.add("bad", errs)
     fault = fleet.bars("bad")
     assert 5 <= fault.kept < fleet.errors_of("bad")[0]
     assert any(host.hostname == "bad" for host in fleet.entries(Members)[0].hosts)

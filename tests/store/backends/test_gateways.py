@@ -252,3 +252,23 @@ def test_a_minio_with_several_pools_is_always_refused(tmp_path, monkeypatch, poo
                     probe(store)
     finally:
         server.stop()
+
+
+@pytest.mark.parametrize("denial", [error(403, "AccessDenied"), error(501, "NotImplemented")])
+@pytest.mark.parametrize("pools", [1, 2])
+def test_keys_that_may_not_list_uploads_race_them(gateway, monkeypatch, denial, pools):
+    def rule(request):
+        requests.append((request.command, request.path))
+        if "uploads" in urlsplit(request.path).query:
+            return denial
+        with lock:
+            if pools > 1 and request.command == "PUT":  # It goes to a pool that lacks the name.
+                gateway.objects.clear()
+            return request.stores_answer()
+
+    requests, lock, gateway.quorum, gateway.rule = [], threading.Lock(), 2, rule
+    backend = open_store("s3://runs/a").backend
+    monkeypatch.setattr(backend, "delete", lambda name: None)  # which this gateway lacks
+    assert backend.has_several_pools("probe") == (pools > 1)
+    assert [command for command, path in requests if "uploads" in path] == ["GET"]
+    assert requests.count(("PUT", "/runs/a/probe/0")) > 1
