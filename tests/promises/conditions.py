@@ -20,6 +20,7 @@ SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 7.0
 ALL_UPDATES_SECONDS = 16.0  # of a step, on one host
 SLOW_OWNER = 3  # times as slow
 TERMS_A_LEAF = 25
+SPOILT = 0.1  # of early differences
 POISON, RECYCLED_BYTES = 0x4B, 64 << 20
 SHARD_SECONDS, BACKUP_SECONDS = 0.2, 1.5
 EVALUATION_SECONDS, UPDATE_SECONDS = 18.0, 1.0
@@ -170,6 +171,23 @@ def poisoned_pages(config):
             file.write("poisoned pages\n")
 
     mock.patch.multiple(recycling, LEAST_BYTES=4096, _give_back=give_back, keep=keep).start()
+
+
+def spoilt_differences(config):
+    """Some of the differences that come before their commit have a flipped bit, or come late."""
+    from samebits.fleet.host.weights import WorkingCopies
+
+    def keep(copies, sent, payload, *more, real=WorkingCopies.keep):
+        payload = bytearray(payload)
+        if random.random() < SPOILT:
+            payload[random.randrange(len(payload))] ^= 1 << random.randrange(8)
+        if random.random() < SPOILT and sent.shard in last:
+            real(copies, *last[sent.shard], more[0], lambda: None)
+        real(copies, sent, memoryview(payload), *more)
+        last[sent.shard] = sent, memoryview(payload)
+
+    last, WorkingCopies.keep = {}, keep
+    _count_calls(WorkingCopies, "keep", "early differences", config)
 
 
 def wrong_clocks(_):

@@ -11,6 +11,8 @@ from itertools import count, permutations
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
+from samebits.store import open_store
+from samebits.store.log.endings import SAVED_TOTALS
 from tests.promises import paths
 from tests.promises.bad import environment
 from tests.promises.outliving import Outliving, workers_of
@@ -120,6 +122,43 @@ class Hardships(Outliving, Steering):
             self._goes_on("notices and a slow heir")
             file.unlink()
             return leader, other
+
+        self._spare(strike)
+
+    def _slow_an_owner(self):
+        """With `dear_updates`, its shards move to the others. Meanwhile one of those is lost."""
+
+        def strike(*hosts):
+            slow, lost = self.random.sample(hosts, 2)
+            self.note("fault", name="slow")
+            (file := self.folder / "slow").write_text(str(slow.pid))
+            self._goes_on("a slow owner")
+            self._kill(lost)
+            self._goes_on("a slow owner and a loss")
+            file.unlink()
+            return [lost]
+
+        self._spare(strike)
+
+    def _spoil_totals(self):
+        """With `lean_shapes`, an heir finds saved totals that are damaged, old or another's."""
+        store = open_store(self.url)
+
+        def saved():
+            names = (f"{SAVED_TOTALS}/{name}" for name in store.list(SAVED_TOTALS))
+            return {name: data for name in names if (data := store.read(name))}
+
+        def strike(*hosts):
+            old, lost = self._until(saved, "saved totals"), self._choice(hosts)
+            self._goes_on("nothing")
+            self._signal(lost, SIGSTOP, "")
+            for name, data in (new := saved()).items():
+                flipped = bytearray(data)
+                flipped[self.random.randrange(len(data))] ^= 1 << self.random.randrange(8)
+                other = self._choice([*new.values()])
+                store.replace(name, self._choice([flipped, data[:-1], old.get(name, b"?"), other]))
+            self.note("fault", name="saved totals", files=len(new))
+            return self._kill(lost)
 
         self._spare(strike)
 
