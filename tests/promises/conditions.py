@@ -75,7 +75,8 @@ def fleet_step(config):
         if table.commit:
             steps = [each.id.step for each in table.commit.open]
             with Path(config).with_name("opened").open("a") as file:
-                file.write(json.dumps(who | {"steps": steps}) + "\n")
+                facts = {"generation": table.serial.generation, "steps": steps}
+                file.write(json.dumps(who | facts) + "\n")
         real(host, table)
 
     def begin_slowly(*arguments, begin=Stream.begin_leaf):

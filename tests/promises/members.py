@@ -91,10 +91,12 @@ def the_log_names_whoever_knew_a_step_as_open(history):
     knew = defaultdict(set)
     for each in history.of["opened"]:
         for step in each["steps"]:
-            knew[each["fleet"], step].add(each["host"])
+            knew[each["fleet"], step].add((each["generation"], each["host"]))
     for generation, lineup, entry in lineups(history):
         for record in entry.get("records", ()) if "fleet" in generation else ():
-            hosts = knew[generation["fleet"], record["step"]]
+            # A later leader logs the step again if it wasn't saved, and may have new hosts by then.
+            told = knew[generation["fleet"], record["step"]]
+            hosts = {host for number, host in told if number <= generation["number"]}
             if not hosts:
                 yield f"no host has written down that it worked on step {record['step']}"
             if unnamed := hosts - {host["name"] for host in lineup["hosts"]}:
