@@ -73,6 +73,8 @@ def test_a_leaver_hands_over_every_shard(role):
     moves = [(shard, donor) for _, shard, _, donor in world.acquisitions[before:]]
     assert shards and {shard for shard, donor in moves if donor == host.name} == shards
     assert all(donor for _, donor in moves), "later moves even out the loads, and rebuild nothing"
+    evened = [shard for shard, donor in moves if donor != host.name]
+    assert len(evened) == len(set(evened)), "and move no shard twice"
 
 
 def test_a_lost_host_is_an_author_of_both_steps_that_were_open():
