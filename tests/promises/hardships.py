@@ -100,6 +100,25 @@ class Hardships(Outliving, Steering):
 
         self._spare(strike)
 
+    def _strike_between_pieces(self):
+        """With `--large broad`, a leaver has handed over only a part of a state."""
+        self._aims.insert(0, "a later piece")
+        self._strike_twice()
+        self._aims.pop()
+
+    def _join_past_a_sleeper(self):
+        """An owner sleeps for less than a time-out, just as two joiners ask it for weights."""
+
+        def strike(*hosts):
+            mark, joiners = len(self.events), [self._host(), self._host()]
+            self._until(lambda: self._said("joined", mark), "a join", pause=0.01)
+            pids = workers_of(sleeper := self._choice(hosts))
+            self._signal(sleeper, SIGSTOP, "sb-host", pids)
+            self._later(0.6 * self.timeout, lambda: sleeper.send(SIGCONT, pids))
+            return [sleeper, *joiners]
+
+        self._spare(strike)
+
     def _lose_all_but_one(self):
         self._spare(lambda *hosts: self._kill(*self.random.sample(hosts, len(hosts) - 1)))
 

@@ -50,6 +50,7 @@ def lay(folder):
     before(FileWriter, "write_sums", "an increment")
     before(acquire.Rebuilder, "rebuild", "a rebuild")
     before(acquire, "hand_over", "a hand-over")
+    before(acquire, "piece_of", "a later piece", lambda _, request: request.start)
     before(acquire, "take_states", "an inheritance")
     # These are the leader's.
     before(FleetMonitor, "__init__", "a takeover")  # Its generation is in the log.
