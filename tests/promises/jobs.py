@@ -59,7 +59,8 @@ data = {kind="zipf", seq=4}
     # Each large matrix has 2M values, so its update has several threads and its pages are recycled.
     "broad": """
 model = {kind="llama", dim=256, layers=1, heads=4, kv_heads=2, ffn=8192, vocab=8192, tied=true}
-data = {kind="zipf", seq=4}
+data = {kind="tokens", files="tokens.npy", mask="mask.npy", seq=16, held_out=30}
+eval = {every=3, batches=1}
 """,
     # Every recipe that sends or keeps something of its own. Its batch and mixture keep changing.
     "recipes": """
