@@ -5,6 +5,7 @@ import copy
 import gc
 import io
 import itertools
+import mmap
 import os
 import queue
 import random
@@ -418,3 +419,12 @@ def test_a_cached_tensor_that_each_pass_changes_is_refused():
 
     with pytest.raises(Refused, match="an earlier call"):
         harness.trace(Keeping(decay), BATCH)
+
+
+def test_state_that_another_process_may_change_is_traced_as_it_was():
+    """It is a known issue. Nothing shows that the memory is shared."""
+    shared = mmap.mmap(-1, 1)
+    model = Model(lambda model: 2000 * shared[0])
+    first = harness.trace(model, BATCH)
+    shared[0] = 1
+    assert [node.op for node in first.nodes] != [x.op for x in harness.trace(model, BATCH).nodes]

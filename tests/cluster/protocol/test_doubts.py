@@ -201,3 +201,13 @@ def test_a_machine_in_doubt_trains_where_a_third_host_can_name_it():
     Host(world, address=address, joining=True)
     assert world.run(20 * TIMEOUT, lambda: address in generations[-1].workers)
     assert len(generations[-1].workers) == 4
+
+
+def test_a_machine_that_errs_again_after_its_doubt_is_lifted_is_not_noticed():
+    """It is a known issue: only spot checks watch it then, as they do any machine."""
+    world, address = after_others_trained_on(spoil_a_recheck)
+    host = Host(world, address=address, joining=True)
+    assert world.run(20 * TIMEOUT, lambda: not state_of(world).rechecks.doubts)
+    err_unseen(world, host, world.promises.step)
+    assert world.run(20 * TIMEOUT, lambda: wrong_steps_that_pass(world))
+    assert address not in world.promises.barred
