@@ -1,5 +1,7 @@
 # Keeping finished leaves
 
+The mechanism was [deleted in 0.7.0](#why-it-was-deleted).
+
 ## The problem
 
 Once [every step was a checkpoint](every-step-a-checkpoint.md), a change of hosts still threw away the step under way: half a step on average, plus all that survivors computed while a silence was noticed.
@@ -60,3 +62,16 @@ Half of that is the weights' hash, on one thread: five were no faster, since blo
 - A loss between a step's update and its increment's commit still costs the whole step.
 - Rank 0 gives out the leaves, so nobody works on while its host's silence is noticed.
 - A `Feed`, TP across hosts and moved cuts keep nothing.
+
+## Why it was deleted
+
+Its one measurement on the spot benchmark, above, showed no gain, and the slow jobs that it was built for now take the fleet's step. Commit 3bf59fe2 still has it.
+Jobs with stages, held-out data or no delay stay in lockstep, and now lose the whole step under way at each change. The only figure for that is the single loss above: 20 s for such a step, against 13 to 15. Nobody has measured it on a fleet with steps of minutes.
+
+Three things looked like parts of it, and had to stay:
+
+| Part | Why it stayed |
+|---|---|
+| The leader's permit | It also allows passes during a load, and is now `early_passes`, with the same conditions. |
+| The outbox's room | With a delay, it let a rank code a whole gradient without waiting for the link, which frees the accumulator for the next step. Plain copies now get that room, which the planner already counted. |
+| Halts in mid-step for a leaver | I first kept them only for a stated notice, since a halt now throws work away. The simulator's unstated notice of 15 s then took 19 s to reach the next generation, where it must take under 13. So a long notice that nobody states can now cost a step that would have fitted. |

@@ -131,7 +131,6 @@ class Measurements:
         solo = sum(self.rate(host.name.rsplit("-", 2)[0]) for host in generation.entry.hosts)
         calm = generation.records[1:]
         rows = sum(sum(record.rows) for record in calm) / len(generation.layout.pipeline)
-        rows -= sum(record.kept_rows or 0 for record in calm)
         return rows / sum(record.seconds for record in calm) / solo
 
 
@@ -151,11 +150,10 @@ def describe(found: Measurements, generation: LoggedGeneration) -> Iterator[str]
     if generation.loading:
         yield f"  {generation.loading.describe()}"
     for record in records:
-        kept = f", {record.kept_rows} rows kept" if record.kept_rows else ""
         at = generation.ends[record.step] - generation.began
         yield (
             f"  step {record.step}: {record.seconds:.1f} s, ended {at:.1f} s in, "
-            f"{record.digest[:16]}{kept}"
+            f"{record.digest[:16]}"
         )
     for time, change in generation.changes:
         hosts = sum(bool(host.address) for host in change.hosts)

@@ -105,7 +105,7 @@ def _on_a_rank(
         leaf, began = len(times) % job.spec.leaves(1), time.perf_counter()
         program = replica.forward(1, Span(leaf, leaf + 1), forward)
         turned = time.perf_counter()
-        sums.begin_leaf(leaf, is_last=bool, kept=0)
+        sums.begin_leaf(leaf, is_last=bool)
         replica.backward(program, 1, Span(leaf, leaf + 1), sums, backward)
         times.append((turned - began, time.perf_counter() - turned))
     return times[1:]

@@ -6,6 +6,7 @@ named PLACE.always stays, and is for every process. So is PLACE.ID, for the sess
 """
 
 import errno
+import itertools
 import os
 import signal
 import socket
@@ -19,7 +20,6 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"  # so that the ranks are forks, and inh
 
 from samebits.cli import main
 from samebits.cluster.host import increments, shard_exchange
-from samebits.cluster.host.leaf_keeper import LeafKeeper
 from samebits.cluster.host.state_exchange import StateExchange
 from samebits.cluster.protocol import chain_tracker
 from samebits.errors import Damaged
@@ -27,16 +27,15 @@ from samebits.job import Job
 from samebits.optim import muon, optimizer
 from samebits.results import held_out
 from samebits.store.backends.directory import Directory
+from samebits.training.compute.replica import Replica
 from samebits.training.going_forward import GoingForward
-from samebits.training.kept_leaves.ledger import Closed, Ledger, Opened, Passed
 from samebits.training.kept_memory import KeptMemory
 from samebits.training.totals import STOP
 from samebits.training.worker import Worker
 from samebits.transport.mesh import Mesh
 from samebits.userfiles import opened
 from samebits.zero import held_directions
-from samebits.zero.integer.progress import Progress
-from samebits.zero.integer.reduce_scatter import IntegerReduceScatter
+from samebits.zero.integer.accumulator import IntegerAccumulator
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from tests.fleet import switch
 from tests.training.speeds import even_claims
@@ -175,34 +174,12 @@ def install(traps):
             with (traps / "notes").open("a") as file:
                 file.write(f"{kind} {step} {os.getpid()}\n")
 
-    def count_leaves(ledger, note):
-        if isinstance(note, Opened):
-            ledger.step = note.step
-        if isinstance(note, Passed | Closed):
-            write_note(type(note).__name__, ledger.step)
-
-    def flip_weights_read(keeper):
-        if (traps / "flip read").exists() and keeper._memory:
-            keeper._memory.weight_bytes[0] ^= 1
-
-    def flip_sealed_sums(keeper, *_):
-        for sealed in keeper._sealed:
-            if (traps / "flip sealed").exists():
-                sealed.parcels[-1][45] ^= 1
-            if (traps / "flip offer").exists():
-                sealed.offer.terms.popitem()
-
     def lose_the_mount(*_, **__):
         """For as long as the file `store errs` or `store hangs` is there."""
         while (traps / "store hangs").exists():
             time.sleep(0.05)
         if (traps / "store errs").exists():
             raise OSError(errno.EIO, os.strerror(errno.EIO))
-
-    def wait_for_the_outbox(sums, _):
-        """Sums that are sent while it has the last step's are not kept, with a delay."""
-        while (traps / "use outboxes").exists() and sums._step_in_outbox > sums.agreed:
-            time.sleep(0.001)
 
     def hold_until_abandoned(worker, step, flags, *_):
         write_note("Step", step)
@@ -212,9 +189,11 @@ def install(traps):
                 time.sleep(0.01)
         return "step"
 
-    def at_a_term(place):
+    terms = itertools.count()
+
+    def at_a_term(*_):
         """In the midst of some backward pass."""
-        return lambda progress, rank: progress.done(rank) % 97 == 50 and place
+        return next(terms) % 97 == 50 and "backward"
 
     if (traps / "save every step").exists():  # as jobs with longer steps do
         increments.SHARED_INCREMENT_BYTES = 0
@@ -228,12 +207,8 @@ def install(traps):
     hook(Worker, "step", hold_until_abandoned)
     hook(increments.IncrementWriter, "after_step", lambda *given: given[-1] and "last increment")
     hook(held_out, "whole_leaves", lambda *_: "held-out batch")
-    hook(Ledger, "note", count_leaves)
-    hook(LeafKeeper, "seal", flip_weights_read)
-    hook(LeafKeeper, "begin", flip_sealed_sums)
-    hook(IntegerReduceScatter, "_outbox_for", wait_for_the_outbox)
-    hook(Progress, "begin", at_a_term("between terms"))
-    hook(Progress, "end", at_a_term("within a term"))
+    hook(Replica, "finish", lambda _, step, *more: write_note("Closed", step))
+    hook(IntegerAccumulator, "_done", at_a_term)
     hook(StateExchange, "read", flip_what_was_left)
     hook(KeptMemory, "take_over_copies", flip_kept_weights)
     hook(GoingForward, "apply_next", lambda *_: "go forward")

@@ -13,8 +13,8 @@ from samebits.store.checkpoints.local_copies import HeldFiles
 from samebits.store.log.entries import Generation, Steps
 from samebits.system import local_disk
 from tests.cluster.real import agent_of, kill, session
+from tests.cluster.test_faults_in_passes import kill_host_of, notes
 from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, verified, with_increments
-from tests.cluster.test_kept_leaves import kill_host_of, notes
 from tests.processes import descendants
 
 pytestmark = pytest.mark.slow

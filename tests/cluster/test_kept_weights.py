@@ -4,8 +4,8 @@ import pytest
 
 from samebits.store.log.entries import Generation
 from tests.cluster.real import agent_of, kill, session
+from tests.cluster.test_faults_in_passes import logged, notes
 from tests.cluster.test_increments import SUMS, with_increments
-from tests.cluster.test_kept_leaves import logged, notes
 from tests.cluster.test_kept_state import LARGER, RECIPES, join_one_by_one, last_load
 
 pytestmark = pytest.mark.slow

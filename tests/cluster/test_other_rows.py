@@ -72,4 +72,4 @@ def test_equal_scripts_go_on_through_a_kill_and_a_join(run, tmp_path, recipe):
     run.goes_on(3, after=state.generation)
     stop(hosts)
     require_the_references_steps(run, tmp_path / "alone", recipe)
-    assert all(each.row_hash and not each.kept_rows for each in samebits.committed_steps(run.url))
+    assert all(each.row_hash for each in samebits.committed_steps(run.url))

@@ -8,16 +8,16 @@ from samebits.arithmetic.tree import Span
 from samebits.graph.padding import skippable
 from samebits.runtime.padding import Extents
 from tests.cluster.real import CONFIG, kill, ranks_of
-from tests.cluster.test_increments import SUMS, with_increments
-from tests.cluster.test_kept_leaves import (
+from tests.cluster.test_faults_in_passes import (
     BATCH,
     TIED,
-    computed,
+    finishes,
     hold_a_rank,
     kill_host_of,
     start,
     stop_and_compare,
 )
+from tests.cluster.test_increments import SUMS, with_increments
 
 LENGTH = 64
 
@@ -32,16 +32,16 @@ def padded_rows(folder):
 
 
 @pytest.mark.slow
-def test_kept_sums_of_shortened_passes_keep_every_bit(run, tmp_path):
+def test_shortened_passes_keep_every_bit_through_faults(run, tmp_path):
     overrides = (*TIED, *padded_rows(tmp_path))
     job = jobs.load(CONFIG, overrides)[0]
     extents = Extents(job.graph, skippable(job.graph))
     assert len({extents.of(job.batch(1, Span(i, i + 1)), 1) for i in range(BATCH)}) > 2
 
     start(run, overrides, 1, 1, layout__tp=1)
-    held, step = hold_a_rank(run, "between terms")
+    held, step = hold_a_rank(run, "backward")
     kill_host_of(run, held)
-    assert computed(run, step) < BATCH
+    finishes(run, step)
     run.join(2, **SUMS, layout__tp=1)
     run.goes_on(2)
     generation = with_increments(run, 2).generation

@@ -11,52 +11,6 @@ from tests.promises.restores import is_an_outrun_backup
 FROZEN_SHARD = re.compile(r"frozen/\w+\.shard")
 
 
-def _names(generation):
-    hosts = zip(generation["hosts"], generation["layout"]["ranks"], strict=False)
-    return {host["name"] for host, ranks in hosts if ranks}
-
-
-def _may_keep_leaves(history):
-    """Each generation's steps that may use the leaves of the generation before it."""
-    train = tomllib.loads(history.job["config"])["train"]
-    if train.get("gradients") != "integer" or history.is_fed:
-        return
-    for last, new in pairwise(history.logged("generation")):
-        between = history.entries[last["index"] : new["index"]]
-        is_spoiled = any(
-            e["type"] in ("rewound", "amended") or e.get("disputed") or e.get("failed")
-            for e in between
-        )
-        if new["checkpoint"] and not is_spoiled and _names(last) & _names(new):
-            committed = history.ledger.heads[new["hash"]]["step"]
-            end = new["checkpoint"]["step"] + 2 + train.get("delay", 0)
-            yield from ((new["number"], step) for step in range(committed + 1, end))
-
-
-def kept_rows(history):
-    """How many rows needed no pass, by generation and step."""
-    records = ((e["generation"], r) for e in history.logged("steps") for r in e["records"])
-    return {(number, r["step"]): r["kept_rows"] for number, r in records if r.get("kept_rows")}
-
-
-def hosts_with_only_kept_rows(record, layout, passes):
-    """Those with rows but no pass, if their stage's such rows are no more than the step kept."""
-    if not record.get("kept_rows"):
-        return set()
-    rows, found = record["rows"], set()
-    for stage in [each["hosts"] for each in layout["stages"]] or [range(len(rows))]:
-        hosts = [host for host in stage if rows[host] and passes.get(host) is False]
-        if sum(rows[host] for host in hosts) <= record["kept_rows"]:
-            found.update(hosts)
-    return found
-
-
-def no_doubtful_leaf_is_kept(history):
-    """protocol.md: only survivors keep any, only of a new step, and only if nothing doubts it."""
-    for generation, step in sorted(kept_rows(history).keys() - set(_may_keep_leaves(history))):
-        yield f"step {step} of {generation=} used kept leaves"
-
-
 def frozen_weights_are_stored_once(history):
     """backups.md: all full checkpoints name the same files. Training rebuilds a damaged one."""
     if "lora" not in tomllib.loads(history.job["config"]):
@@ -103,21 +57,19 @@ def reached(history):
 
 def summary(history):
     """How often a storm reached each cache."""
-    kept, staged = kept_rows(history), []
+    staged = []
     for last, new in pairwise(history.logged("generation")):
         before, after = _stages_by_name(last), _stages_by_name(new)
         if before.keys() != after.keys():
             staged += [before[name] == after[name] for name in before.keys() & after.keys()]
     loads = [entry["loading"] for entry in history.logged("steps") if entry.get("loading")]
     unread = sum(not load["store"]["nbytes"] for load in loads)
-    text = f"\n{len(kept)} steps used {sum(kept.values())} kept rows."
     weights, early = (sum(bool(load.get(key)) for load in loads) for key in ("kept", "computing"))
-    text += f" Of {len(loads)} loads, {unread} read no shard, {weights} kept weights,"
+    text = f"\nOf {len(loads)} loads, {unread} read no shard, {weights} kept weights,"
     text += f" and {early} had passes beside them."
     causes = {entry["number"]: entry["cause"] for entry in history.logged("generation")}
-    halts = {number for number, _ in kept if re.search(" (joined|left)", causes[number])}
     silences = re.findall(r"silent for ([\d.]+) s", " ".join(causes.values()))
-    text += f" {len(halts)} joins or notices kept rows. Silences: {', '.join(silences) or 'none'}."
+    text += f" Silences: {', '.join(silences) or 'none'}."
     text += f" Reached: {dict(reached(history))}."
     return text + f" {sum(staged)} of {len(staged)} survivors kept their stage." * bool(staged)
 
@@ -127,4 +79,4 @@ def _stages_by_name(generation):
     return {generation["hosts"][x]["name"]: number for number, s in stages for x in s["hosts"]}
 
 
-PROMISES = [no_doubtful_leaf_is_kept, frozen_weights_are_stored_once]
+PROMISES = [frozen_weights_are_stored_once]

@@ -570,9 +570,7 @@ def compute_times_are_the_hosts(history):
                 row = traces.get((entry["generation"], step, host))
                 if traced and row and row["ranks"] == ranks:
                     passes[host] = row["forward"]
-            kept = caches.hosts_with_only_kept_rows(record, generation["layout"], passes)
-            for host, has_passed in passes.items():
-                has_rows = has_passed or host in kept
+            for host, has_rows in passes.items():
                 if has_rows != (host in timed) and not (twice and has_rows):
                     yield f"step {step} has the compute times {times}, against host {host}'s trace"
             if (

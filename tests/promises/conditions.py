@@ -32,10 +32,10 @@ def long_steps(config, leaf_seconds=LEAF_SECONDS):
     They and updates take far longer on the host whose session the file `slow` names.
     """
     from samebits.cluster.host import increments
-    from samebits.zero.integer.progress import Progress
+    from samebits.zero.integer.accumulator import IntegerAccumulator
     from samebits.zero.sharded_optimizer import ShardedOptimizer
 
-    begin, seconds = Progress.begin, leaf_seconds / TERMS_A_LEAF
+    done, seconds = IntegerAccumulator._done, leaf_seconds / TERMS_A_LEAF
     update = ShardedOptimizer.update
 
     def is_slow():
@@ -45,11 +45,11 @@ def long_steps(config, leaf_seconds=LEAF_SECONDS):
         time.sleep(SLOW_UPDATE_SECONDS if is_slow() else 0)
         return update(*arguments, **named)
 
-    def begin_slowly(*arguments):
-        begin(*arguments)
+    def add_slowly(*arguments):
         time.sleep(SLOW_LEAF_SECONDS / TERMS_A_LEAF if is_slow() else seconds)
+        done(*arguments)
 
-    Progress.begin, ShardedOptimizer.update = begin_slowly, update_slowly
+    IntegerAccumulator._done, ShardedOptimizer.update = add_slowly, update_slowly
     increments.SHORTEST_INTERVAL = LEAF_SECONDS / 4
 
 

@@ -1,4 +1,4 @@
-"""Short storms on kept leaves, frozen weights and fed rows. Doctored records must fail them."""
+"""Short storms on frozen weights and fed rows. Doctored records must fail them."""
 
 import pytest
 
@@ -24,27 +24,6 @@ def test_a_feed_whose_rewards_never_repeat_has_one_history(tmp_path):
     assert missed_by_the_check(record, FEED_DOCTORS) == []
 
 
-def test_kept_rows_excuse_only_so_many_rows_of_each_stage_from_a_pass():
-    def excused(passes, *stages):
-        record, layout = {"rows": [8, 8, 8], "kept_rows": 9}, [{"hosts": each} for each in stages]
-        return caches.hosts_with_only_kept_rows(record, {"stages": layout}, dict(enumerate(passes)))
-
-    assert excused([False, True, True]) == {0}
-    assert excused([False, False, True]) == excused([False, False, False]) == set()
-    assert excused([False, False, True], [0], [1, 2]) == {0, 1}
-    assert excused([False, False, False], [0], [1, 2]) == {0}
-
-
-def keep_leaves_through_a_cold_start(record):
-    (fault,) = events(record, "fault", name="frozen")
-
-    def change(entries):
-        first = next(e for e in entries if e["generation"] > fault["generation"])["records"][0]
-        first["kept_rows"] = 1
-
-    edit_entry("steps", change)(record)
-
-
 def edit_calls(**facts):
     return lambda record: [call.update(facts) for call in events(record, "fed")[0]["calls"]]
 
@@ -57,7 +36,6 @@ FROZEN = caches.frozen_weights_are_stored_once
 RETURNED = fed_rows.steps_have_the_rows_that_the_function_returned
 FINISHED = voids.a_rewind_that_was_cut_short_is_finished
 CACHE_DOCTORS = [
-    (keep_leaves_through_a_cold_start, caches.no_doubtful_leaf_is_kept, "used kept leaves"),
     (put("left", {}, shards={}), FROZEN, "not one set"),
     (put("fault", {"name": "frozen"}, saved=1e9), FROZEN, "cost the saved step"),
     (put("fault", {"name": "frozen"}, file="other.shard"), FROZEN, "didn't name"),

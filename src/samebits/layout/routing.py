@@ -71,9 +71,6 @@ class Router:
         if leaf_seconds:
             self.report(replica, leaf_seconds)
         leaf = self._dispatcher.claim(place, step, leaves, now, busy, leaf_seconds)
-        if not leaves and place == 0:  # All were kept, so no last leaf closes the later stages.
-            later = [each for stage in self._replicas[1:] for each in stage]
-            return [(each, Closed(step, 0)) for each in (replica, *later)]
         if leaf is None:
             return [(replica, Closed(step, self._claimed.pop((step, replica), 0)))]
         self._claimed[step, replica] += 1

@@ -29,7 +29,7 @@ from samebits.store.checkpoints.sums import SHARED_INCREMENT_BYTES
 from samebits.zero import whole_matrices
 from samebits.zero.all_gather import sent_bytes
 from samebits.zero.buckets import Buckets, dense_sizes
-from samebits.zero.integer.memory import OUTBOX_BYTES, accumulator_bytes
+from samebits.zero.integer.memory import WAITING_BYTES, accumulator_bytes
 from samebits.zero.sharded_optimizer import state_bytes
 from samebits.zero.summed_gradients import summed_bytes
 from samebits.zero.tree import exponents
@@ -199,7 +199,7 @@ class CostModel:
         coded = self.links[stage.number].gradient
         if self.spec.train.delay and not layout.on_one_host:
             values = self._sizes[stage.number].summed * len(self._tp_ranks[host]) / layout.tp
-            coded = OUTBOX_BYTES * values
+            coded = WAITING_BYTES * values
         return rank_bytes * len(ranks), activations, in_flight + coded
 
     def replica_activations(self, stage: Stage, before: Stage) -> int:

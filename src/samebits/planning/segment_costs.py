@@ -29,7 +29,7 @@ from samebits.runtime.program import activation_bytes
 from samebits.runtime.recomputed_blocks import Level, blocks_of, computed_twice, product_flops
 from samebits.spec import Spec
 from samebits.zero.all_gather import sent_bytes
-from samebits.zero.integer.memory import OUTBOX_BYTES, scratch_sizes
+from samebits.zero.integer.memory import WAITING_BYTES, scratch_sizes
 from samebits.zero.sharded_optimizer import state_bytes
 from samebits.zero.working_copy import bytes_of_copies
 
@@ -121,7 +121,7 @@ class SegmentCosts:
         blocks = total(partial(block_count, graph))
         # These bytes are on each host, on each replica, and on all the owners together.
         self.of_a_host = total(lambda x: bytes_of_copies([x], delay)) + HELD_BYTES_A_BLOCK * blocks
-        self.coded_sums = (OUTBOX_BYTES if delay else CODED_BYTES) * trained
+        self.coded_sums = (WAITING_BYTES if delay else CODED_BYTES) * trained
         self.of_a_replica = 4 * (trained + largest)
         self.state = total(lambda info: state_bytes(spec, [info]))
         sums = (4 * (2 + delay) + most_logged_bytes(graph)) * trained

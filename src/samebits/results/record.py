@@ -19,8 +19,8 @@ class StepRecord(msgspec.Struct, frozen=True):
     had no targets. A `skipped` step changed no state.
     `eval_loss` is the held-out loss after the step, on the steps where it was measured.
     `compute` has each host's seconds in forward and backward, without its waits for other hosts,
-    and `rows` how many it computed in them. Both include the leaves that it kept from an earlier
-    generation. Only a step that used such leaves has `kept_rows`, their rows in all.
+    and `rows` how many it computed in them. Some stored steps have `kept_rows`: that many of those
+    rows were computed in an earlier generation. No new step has any.
     `lr` is optimizer.lr as scheduled for this step. `tokens_seen` counts every position of every
     row so far, masked or not. Both are None in steps that release 0.1.0 logged.
     `metrics` has "train/NAME", "eval/NAME", "eval/SET/NAME", "grad_norm/LAYER" and

@@ -9,8 +9,6 @@ from samebits.spec import Spec
 from samebits.store.checkpoints.snapshot import upload_slots
 from samebits.system import shared
 from samebits.tensor_parallel.shared_memory import GroupMemory
-from samebits.training.kept_leaves.ledger import Ledger
-from samebits.training.kept_leaves.sealed import SealedSums
 from samebits.training.kept_memory import KeptMemory
 from samebits.training.totals import TotalsMemory
 from samebits.zero.integer.memory import IntegerMemory, accumulator_bytes
@@ -37,10 +35,6 @@ class HostMemory(ZeroMemory):
         self.even_assignment = BatchAssignment.even(layout, graph.leaves)
         kept = kept or KeptMemory()
         self.speeds = kept.speeds
-        # A fed step may get other rows at its next try.
-        keeps_leaves = keeps_state and saves_sums and layout.groups_fit_on(host) and not spec.fed
-        self.ledgers = {rank: Ledger(graph) for rank in ranks if keeps_leaves}
-        self.sealed: list[SealedSums] = []  # of earlier generations, for these ranks to offer
         self.board = shared.WorkBoard(len(ranks))
         with self.board.recording():
             weights = partial(kept.weights, whole=len(ranks) >= layout.tp, in_a_file=bool(spec.fed))
@@ -50,8 +44,7 @@ class HostMemory(ZeroMemory):
                 nbytes = accumulator_bytes(graph, self.stage.summed, layout.tp)
                 spaces = kept.accumulators(len(ranks), nbytes)
                 buckets = len(self.buckets.buckets)
-                outboxes = keeps_leaves and spec.train.delay > 0 and not layout.on_one_host
-                self.integers = IntegerMemory(self.stage, layout, host, buckets, spaces, outboxes)
+                self.integers = IntegerMemory(self.stage, layout, host, buckets, spaces)
             else:
                 self.tree = TreeMemory(spec, layout, host, self.buckets)
             self._place_activations(layout, kept)

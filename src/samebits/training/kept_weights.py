@@ -13,8 +13,6 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from samebits.graph.blocks import Block, blocks_of
-from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
 from samebits.training.host_memory import HostMemory
 from samebits.training.totals import Totals, TotalsAllReduce
@@ -60,20 +58,6 @@ class KeptWeights:
         """How much of this owner's weights other hosts have kept, and how much they were sent."""
         kept = sum(each.kept_bytes for each in self._all_gathers)
         return kept, sum(each.sent_bytes for each in self._all_gathers)
-
-    def vouched_for(self, graph: Graph) -> list[Sequence[Block]]:
-        """The blocks whose weights this rank has in place. Each is on the list of just one rank.
-
-        That is its owner, unless the state is yet to be loaded.
-        """
-        memory = self._memory
-        if not self.early_readers:
-            return [piece.blocks for piece in memory.partition.owned_by(self._rank)]
-        if memory.host != next(x for x in self.early_readers if x in memory.stage.hosts):
-            return []
-        ranks, blocks = self._layout.ranks_on(memory.host), blocks_of(graph)
-        share = memory.stage.owned[ranks.index(self._rank) :: len(ranks)]
-        return [blocks[info.name] for info in share]
 
 
 def _with_equal_copies(hosts: Sequence[int], total: Totals) -> list[int]:

@@ -85,9 +85,6 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     # In a load: the checksum of each host's kept working copies, and which of those seem whole.
     kept_copies: dict[int, int] = {}
     whole_copies: frozenset[int] = frozenset()
-    # The rows that each host computed in earlier generations, and its seconds for them.
-    kept_rows: dict[int, int] = {}
-    kept_compute: dict[int, float] = {}
     readers: dict[str, frozenset[int]] = {}  # the hosts that read each `row_hash` for the step
 
     @property
@@ -164,8 +161,6 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         fed=max(part.fed for part in parts),
         kept_copies=_added(part.kept_copies for part in parts),
         whole_copies=frozenset(host for part in parts for host in part.whole_copies),
-        kept_rows=_added(part.kept_rows for part in parts),
-        kept_compute=_largest(part.kept_compute for part in parts),
         readers=_united(part.readers for part in parts),
     )
 

@@ -168,16 +168,6 @@ class Worker:
             self.kept_weights.compare(step, may_begin and can_begin)
         return bool(self.kept_weights.early_readers)
 
-    def take_kept_leaves(self) -> None:
-        """Before the first pass, agree on the sums that hosts have kept of the next steps.
-
-        No sum is taken if nothing shows which rows it was computed on.
-        """
-        if isinstance(self.compute, IntegerCompute) and not self._replica.rows.is_stated:
-            with self._span("kept leaves"):
-                blocks = self.kept_weights.vouched_for(self._spec.graph)
-                self._checks.answer_for(self.compute.take_kept_leaves(self._step, blocks))
-
     def begin_early(self, scored: bool) -> None:
         """Run the next step's passes during the load, or without the weights get ready for them."""
         step = self._step + 1
@@ -502,7 +492,6 @@ class Worker:
         hosts = range(len(self.layout.ranks))
         found = metrics.of_step(self._spec.graph, total.sums, total.count)
         found |= metrics.of_retry(quanta.retried(self._spec, decision.step, decision.attempt))
-        compute = (total.compute.get(x, 0.0) + total.kept_compute.get(x, 0.0) for x in hosts)
         return StepRecord(
             decision.step,
             decision.loss,
@@ -511,9 +500,8 @@ class Worker:
             seconds,
             digest="",
             skipped=not decision.applies,
-            compute=tuple(round(each, 4) for each in compute),
-            rows=tuple(total.rows.get(x, 0) + total.kept_rows.get(x, 0) for x in hosts),
-            kept_rows=sum(total.kept_rows.values()) // len(self.layout.pipeline) or UNSET,
+            compute=tuple(round(total.compute.get(x, 0.0), 4) for x in hosts),
+            rows=tuple(total.rows.get(x, 0) for x in hosts),
             row_hash=next(iter(total.readers), UNSET),
             worst=total.worst,
             metrics=found | metrics.of_saturation(total.saturated, decision.grad_norm),

@@ -63,7 +63,7 @@ def test_an_amendment_of_a_step_that_is_applied_but_not_committed_redoes_none():
     assert not world.promises.redone
 
 
-def test_hosts_keep_their_leaves_while_an_amendment_is_far_off():
+def test_hosts_may_begin_early_while_an_amendment_is_far_off():
     world = with_sums(World(steps=10**6))
     world.launch(2)
     world.run(5)
@@ -71,7 +71,7 @@ def test_hosts_keep_their_leaves_while_an_amendment_is_far_off():
     world.run(10)
     kill_rank(world, world.leader)
     world.run(3)
-    assert world.leader.ranks.plan.kept_leaves
+    assert world.leader.ranks.plan.begins_early
 
 
 def test_looking_for_amendments_does_not_hold_off_the_watchdog():

@@ -6,7 +6,7 @@ import pytest
 
 from samebits.cluster.protocol.chain_tracker import LONG_CHAIN, STEPS_A_FULL_SAVE
 from samebits.config import Checkpoints
-from samebits.errors import Damaged, Unavailable
+from samebits.errors import Damaged
 from samebits.store.checkpoints import chains, retention
 from samebits.store.checkpoints.chains import shortest_chain
 from samebits.store.checkpoints.soundness import Depth, FileCheck
@@ -143,29 +143,6 @@ def test_a_host_that_goes_forward_wrongly_costs_no_increment():
     lost.kill()
     assert world.run(1000, lambda: world.promises.step == 13)
     assert not RunLog(world.store).state.damaged and bad.name not in last_hosts(world)
-
-
-@pytest.mark.parametrize("has_spoiled_steps", [False, True])
-def test_a_kept_leaf_that_differs_leaves_no_host_out_and_is_evidence(has_spoiled_steps):
-    def notice_it(ranks, step):
-        if hit := ranks.host is sound and ranks.plan.generation == last + 1:
-            ranks.trouble("kept leaf", "Stage 1 received other values.", Unavailable.exit_code)
-        return hit
-
-    world = calm(1000)
-    world.launch(1)
-    world.sweep = 5
-    assert world.run(1000, lambda: world.promises.step == 11)
-    bad, sound = members(world)[:2]
-    world.wrong[bad.address] = -1 if has_spoiled_steps else None
-    assert world.run(1000, lambda: saved(world)[-1].step == 13)
-    assert bool(world.promises.wrong_steps) == has_spoiled_steps
-    last, world.sabotage = len(world.promises.generations), notice_it
-    bad.kill()
-    assert world.run(1000, lambda: world.promises.step == 40)
-    assert not any(each.quarantined for each in world.promises.generations)
-    assert not world.promises.wrong_steps and not world.promises.barred
-    assert RunLog(world.store).state.rechecks.doubted == {bad.address}
 
 
 @pytest.mark.parametrize("saves", [3, 4, 9])

@@ -18,7 +18,6 @@ from msgspec import Struct
 from samebits.cluster.host.activity import TICK, ActivityCounters
 from samebits.cluster.host.fleet_processes import FleetContext, fork_fleet
 from samebits.cluster.host.holding import Holding, new_slots
-from samebits.cluster.host.leaf_keeper import LeafKeeper
 from samebits.cluster.host.rank import Rank, Stopping
 from samebits.cluster.host.rank_context import RankContext
 from samebits.cluster.host.shared_orders import SharedOrders
@@ -123,7 +122,6 @@ class ForkServer:
         self._step = self._generation = self._stalls = 0
         self._stacks: dict[int, str] = {}
         self._kept = KeptMemory()
-        self._leaves = LeafKeeper()
         self._copies: Sequence[WorkingCopy] = ()
         self._awaited: dict[WorkingCopy, int] = {}  # the all-gathers that the last step left open
         self._is_stopping = False
@@ -184,7 +182,6 @@ class ForkServer:
         self._activity = ActivityCounters(plan.generation, max(part_bytes, 1))
         nodes = memory.stage.segment.nodes if layout.stages else ()
         self._leaf_flops = max(sum(node_flops(job.spec.graph, node) for node in nodes), 1.0)
-        self._leaves.begin(plan, job.spec, layout, memory)
         slots = self._held if all(slot.answers(self._disk_wait) for slot in self._held) else None
         is_useful = plan.saves_sums and len(plan.workers) > 1
         step_bytes = memory.matrices.nbytes if is_useful else 0
@@ -220,8 +217,7 @@ class ForkServer:
     def _start_fleet(self, message: Start, job: Job) -> None:
         """What lockstep's generations left is of no use to it, and it needs the memory."""
         plan = message.action.plan
-        self._leaves.abandon()
-        self._kept, self._leaves = KeptMemory(), LeafKeeper()
+        self._kept = KeptMemory()
         gc.collect()
         self._activity = ActivityCounters(plan.generation)
         self._store.outages = self._orders.outages
@@ -285,7 +281,6 @@ class ForkServer:
         self._rotation.stop()
         self._is_stopping, self._host_process = False, None
         self._copies, self._awaited = (), {}
-        self._leaves.pause(self._cluster.timeout / 5)
         for child in self._children:
             child.signal(signal.SIGKILL)
         # One that is writing to a stalled disk runs no more, but ends only once the disk answers.
@@ -296,11 +291,9 @@ class ForkServer:
             pipe.close()
         self._children, self._pipes, self._child_monitors = [], [], []
         self._reports.clear()
-        self._leaves.seal()
         gc.collect()  # the next generation needs the shared memory that this one's objects hold
 
     def _close(self) -> None:
-        self._leaves.abandon()
         self._kill()
         self.closed = True
 
@@ -314,7 +307,6 @@ class ForkServer:
                 report, awaits_weights=bool(self._awaited), leaf_flops=self._leaf_flops
             )
         self._agent.send(report)
-        self._leaves.hear(report)
         if self._host_process:  # Other hosts then learn at once that this one is gone.
             self._kill()
 

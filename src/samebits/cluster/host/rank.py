@@ -34,7 +34,6 @@ from samebits.system.inherited import Inherited
 from samebits.system.loop import Loop
 from samebits.system.processes import Child
 from samebits.training.feeders import FeedClient
-from samebits.training.kept_leaves.exchange import KeptLeafDiffers
 from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.spawn import RankProcess, fork_rank
 from samebits.training.state_loader import WrongDigest
@@ -145,8 +144,6 @@ class Rank:
                 return
         else:
             worker.initialize()
-        if plan.kept_leaves and not computing:
-            worker.take_kept_leaves()
         self._report(Ready(plan.generation, loading))
         tracer.after(plan.step)
         if plan.saves_at_once:
@@ -292,10 +289,9 @@ class Rank:
     def _begin_early(self, worker: Worker) -> float:
         """Begin the first step, if hosts have kept its weights. Returns by when, or else zero."""
         plan = self._context.plan
-        may_begin = plan.kept_leaves is not None and plan.step < plan.until  # Nothing is in doubt.
+        may_begin = plan.begins_early and plan.step < plan.until
         if not (plan.chain and worker.use_kept_weights(plan.step, may_begin)):
             return 0.0
-        worker.take_kept_leaves()
         worker.begin_early(self._works_no_further(plan.step + 1))
         return time.perf_counter() - self._context.began
 
@@ -359,8 +355,6 @@ class Rank:
     def _trouble(self, error: BaseException, kind: str = "error") -> Trouble:
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))
         kind, peer = ("link", error.rank) if isinstance(error, PeerLost) else (kind, -1)
-        if isinstance(error, KeptLeafDiffers):
-            kind = "kept leaf"
         shared = isinstance(error, WrongDigest)
         miscomputed = isinstance(error, WrongAnswer)
         generation = self._context.plan.generation

@@ -199,8 +199,6 @@ class FailurePolicy:
                 self._cut_off, self._cut_at = [], None
             ends = [name for name, t in troubles.items() for name in (name, plan.host_of(t.peer))]
             return Verdict(cause + self._on_link(ends, plan, text))
-        if trouble.kind == "kept leaf":  # The next generation keeps none.
-            return Verdict(text)
         if trouble.kind == "paused":
             return Verdict(cause + self.on_absence(alike, text))
         self._unsaved += 1

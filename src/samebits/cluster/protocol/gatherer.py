@@ -5,7 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from samebits.cluster.protocol import kept_leaves, requests, self_tests, wrong_hosts
+from samebits.cluster.protocol import early_passes, requests, self_tests, wrong_hosts
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.admission import Admission
@@ -346,7 +346,7 @@ class Gatherer:
             plan = self._referee.plan_for(recheck, plan)
             entry = replace(entry, cause=plan.cause)
         elif not placed.fleet:
-            plan = replace(plan, kept_leaves=kept_leaves.permit_for(plan, state, pongs))
+            plan = replace(plan, begins_early=early_passes.may_begin_early(plan, state, pongs))
         if not placed.fleet:
             plan = replace(plan, donors=tuple(sorted(self.donors)), caller=_caller(plan, pongs))
         if self._policy.has_failed_at(state.step):

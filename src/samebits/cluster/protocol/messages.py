@@ -130,7 +130,6 @@ class Trouble(Struct, frozen=True, tag=True):
 
     - "error": it raised `failure`;
     - "damaged": it found the checkpoint damaged while loading it, in the part after `step`;
-    - "kept leaf": it got other values for a leaf than the last generation had;
     - "crashed": it died by itself, as in a segmentation fault;
     - "killed": something outside it sent SIGKILL or SIGTERM;
     - "paused": it was stopped for longer than the time-out;
@@ -164,7 +163,7 @@ class Trouble(Struct, frozen=True, tag=True):
     @property
     def order(self) -> int:
         """Low for a kind that is a cause, and high for one that may only be an effect."""
-        kinds = "damaged", "kept leaf", "error", "crashed", "killed", "paused", "link", "stuck"
+        kinds = "damaged", "error", "crashed", "killed", "paused", "link", "stuck"
         return kinds.index(self.kind)
 
 

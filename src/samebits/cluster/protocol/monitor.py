@@ -110,7 +110,7 @@ class GenerationMonitor:
             self._cause, self.running = f"{some(leavers)} left", False  # No step is lost.
         elif not tracker.stopping and (change := self._change(state, leavers)):
             self._cause, tracker.stopping = change, True
-        elif tracker.stopping and self._should_halt(state, leavers):
+        elif tracker.stopping and self._should_halt(leavers):
             tracker.halting = True
             self.running = self._timing.stays_on()
         elif not (tracker.ask_for_save(self._context.now) or self._save_early(leavers)):
@@ -205,10 +205,10 @@ class GenerationMonitor:
         if tracker.stopping and is_away:
             tracker.rescue()
 
-    def _should_halt(self, state: RunState, leavers: list[str]) -> bool:
+    def _should_halt(self, leavers: list[str]) -> bool:
         """Ctrl-C comes with no notice."""
         has_notice = any(not self._membership.members[name].pong.interrupted for name in leavers)
-        return self._timing.should_halt(state) or (has_notice and self._timing.first_step_hangs())
+        return self._timing.should_halt() or (has_notice and self._timing.first_step_hangs())
 
     def _gives_up_the_load(self, leavers: list[str]) -> bool:
         """A leaver ends a load at once. But if others did too, none might ever be finished."""

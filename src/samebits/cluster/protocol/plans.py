@@ -36,14 +36,6 @@ class Peer(Struct, frozen=True):
     disk: int = AMPLE_DISK  # that it could fill at its start
 
 
-class LeafPermit(Struct, frozen=True):
-    """Hosts whose last ranks were of `generation` may offer their sums of the steps `after` one."""
-
-    generation: int
-    after: int
-    hostnames: tuple[str, ...] = ()  # that had ranks in that generation
-
-
 class GenerationPlan(Struct, frozen=True):
     """All that a generation's ranks need. They are numbered host by host, `ranks[i]` on host i.
 
@@ -66,7 +58,7 @@ class GenerationPlan(Struct, frozen=True):
     chain: tuple[Checkpoint, ...] = ()  # the parts to load `checkpoint` from, if the log has them
     saves_sums: bool = False
     saves_at_once: bool = False  # if `checkpoint` is an increment that would be kept for good
-    kept_leaves: LeafPermit | None = None
+    begins_early: bool = False  # whether passes may run on kept weights, during the load
     lone_step: int = 0  # during which no pass of the next runs, since one of those may fail
     donors: tuple[str, ...] = ()  # leavers that only stay to hand over their state
     sitting_out: tuple[str, ...] = ()  # the hosts that must have no part in a recheck

@@ -262,11 +262,6 @@ class Referee:
                 hostname = self._membership.members[name].pong.host.hostname
                 text = wrong_total(state.step + 1, trouble.adds_wrongly)
                 return Dispute(state.step + 1, text, ((name, hostname),), doubted=(hostname,))
-        for trouble in self._troubles_in(tracker):
-            if trouble.kind == "kept leaf" and plan.kept_leaves:
-                redo = _redo_by(plan, state.step + 1, trouble.failure.text)
-                doubted = tuple(sorted({*redo.hostnames, *plan.kept_leaves.hostnames}))
-                return replace(redo, doubted=doubted, authors=plan.kept_leaves.hostnames)
         return None
 
     def _not_finite_try(self, tracker: Tracker | None) -> Unproven | None:

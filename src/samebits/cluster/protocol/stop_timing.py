@@ -1,20 +1,14 @@
 """When a generation ends for joiners or leavers: at once, at this step's end, or later.
 
-Ending at once is cheap only while every finished step is a checkpoint, and hosts can keep their
-finished leaves of the step under way. Even then it leaves few passes to hide the load behind, so
-joiners wait for the step's end.
+Ending at once loses the step under way, so it is only for a step that can't be saved in time.
 """
 
 from collections.abc import Collection
 
-from msgspec.structs import replace
-
 from samebits.cluster.protocol.chain_tracker import ChainTracker
 from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
-from samebits.cluster.protocol.kept_leaves import permit_for
 from samebits.cluster.protocol.restarts import Restarts
-from samebits.store.log.entries import RunState
 
 UPDATE = 1 / 3  # the last part of a step, in which owners may be changing their state
 # A step hangs once it has taken so many times the longest recent one, and no rank has moved for
@@ -58,7 +52,7 @@ class StopTiming:
         is_first = tracker.ready and tracker.whole_step == tracker.plan.step
         return is_first and self._context.now > still_since + notice
 
-    def should_halt(self, state: RunState) -> bool:
+    def should_halt(self) -> bool:
         """Whether a generation that has been told to stop had better end in mid-step.
 
         A scored step is computed again with its held-out pass, and so gets the same record.
@@ -107,17 +101,18 @@ class ChainStopTiming(StopTiming):
         is_stated = self._context.setup.settings.cluster.notice is not None
         return is_stated and self._others_stay and self._commit_time(steps=2) < self._deadline
 
-    def should_halt(self, state: RunState) -> bool:
+    def should_halt(self) -> bool:
+        """It also gives up a step that would outlast a leaver's notice."""
         context, tracker, deadline = self._context, self._tracker, self._deadline
         if tracker.rescued:
-            return super().should_halt(state)
+            return super().should_halt()
         if deadline is None or not tracker.has_saved_every_step or tracker.stops_in_full:
             return False
         if self._is_overdue():
-            return super().should_halt(state)
+            return super().should_halt()
         usual = self._restarts.usual_step or 0.0
         left = tracker.stepped_at + usual - context.now
-        if left < max(UPDATE * usual, 2 * context.beat) or not self._keeps_leaves(state):
+        if left < max(UPDATE * usual, 2 * context.beat) or context.setup.fed:
             return False
         return self._others_stay and self._commit_time(steps=1) > deadline
 
@@ -129,8 +124,3 @@ class ChainStopTiming(StopTiming):
             return float("inf")
         step_ends = max(tracker.stepped_at + usual, self._context.now)
         return step_ends + (steps - 1) * usual + tracker.increment_seconds + self._context.late
-
-    def _keeps_leaves(self, state: RunState) -> bool:
-        plan = replace(self._tracker.plan, checkpoint=self._tracker.chain[-1])
-        spans_hosts = any(ranks % plan.layout.get("tp", 1) for ranks in plan.ranks)
-        return not (self._context.setup.fed or spans_hosts) and bool(permit_for(plan, state, ()))

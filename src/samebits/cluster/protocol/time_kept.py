@@ -96,7 +96,7 @@ class TimeKept:
         self.times = replace(self._before, **{name: round(spent[name] / mean, 3) for name in spent})
 
     def _host_seconds(self, elapsed: float) -> dict[str, float]:
-        """This generation's. Leaves that were kept from the last can make `waiting` negative."""
+        """This generation's."""
         loading, early = self._ready_at - self._began, sum(self._early)
         worth = self._early_worth(most=loading + early)
         saving_early = min(max(early - worth, 0.0), self._saving)  # It must not be lost twice.

@@ -24,7 +24,7 @@ class _Pace(NamedTuple):
 
 class ClaimedCompute(IntegerCompute):
     def _set_up(self) -> None:
-        self._claims = Claims(self._kept.missing, self._layout, self._mesh)
+        self._claims = Claims(self._spec, self._layout, self._mesh)
         self._pace = _Pace()
         self._unreported = 0.0  # the last pass's seconds, until a claim has told rank 0
         self._halted = threading.Event()

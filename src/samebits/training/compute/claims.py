@@ -6,10 +6,11 @@ The group's first rank asks, and hands the answer on to the others.
 import math
 import struct
 import time
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container
 
 from samebits.layout.dispatch import Dispatcher
 from samebits.layout.layout import Layout
+from samebits.spec import Spec
 from samebits.system.loop import Callback
 from samebits.transport.frames import BadFrame
 from samebits.transport.mesh import Mesh
@@ -19,7 +20,6 @@ _LEAF = struct.Struct("<q")
 _NONE = -1
 
 Answer = Callable[[], int | None]  # waits for the leaf; None ends the replica's step
-Missing = Callable[[int], Sequence[int]]  # the leaves of a step that are to be computed
 
 
 def read_claim(
@@ -34,8 +34,8 @@ def read_claim(
 
 
 class Claims:
-    def __init__(self, missing: Missing, layout: Layout, mesh: Mesh) -> None:
-        self._missing, self._layout, self._mesh = missing, layout, mesh
+    def __init__(self, spec: Spec, layout: Layout, mesh: Mesh) -> None:
+        self._spec, self._layout, self._mesh = spec, layout, mesh
         self._group = layout.group_of(mesh.rank)
         if mesh.rank == 0:
             self._dispatcher = Dispatcher(layout.replicas)
@@ -71,9 +71,9 @@ class Claims:
 
         def answer() -> None:
             replica, step, busy, seconds = read_claim(claim, range(self._layout.replicas))
-            leaves, now = self._missing(step), time.monotonic()
-            at = self._dispatcher.claim(replica, step, len(leaves), now, busy, seconds)
-            reply = _LEAF.pack(_NONE if at is None else leaves[at])
+            leaves, now = self._spec.leaves(step), time.monotonic()
+            leaf = self._dispatcher.claim(replica, step, leaves, now, busy, seconds)
+            reply = _LEAF.pack(_NONE if leaf is None else leaf)
             self._mesh.send(replica * self._layout.tp, step, "leaf", [reply])
 
         return [claim], answer

@@ -7,7 +7,7 @@ owner side finishes this one. Another thread ships each bucket once the host has
 import os
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import TypeVar
@@ -18,7 +18,6 @@ from samebits.arithmetic.tree import Span
 from samebits.calls.builder import UNCUT, Crossing
 from samebits.compat import capped_quanta
 from samebits.data import Dataset
-from samebits.graph.blocks import Block
 from samebits.layout.layout import Layout
 from samebits.optim import quanta
 from samebits.runtime.program import Program
@@ -26,9 +25,7 @@ from samebits.spec import Spec
 from samebits.training.compute.programs import PassResult
 from samebits.training.compute.replica import Replica
 from samebits.training.host_memory import HostMemory
-from samebits.training.kept_leaves import ledger, offers
-from samebits.training.kept_leaves.exchange import KeptLeaves
-from samebits.training.totals import Totals, TotalsAllReduce, in_decimal, named
+from samebits.training.totals import Totals, TotalsAllReduce, in_decimal
 from samebits.transport.mesh import Mesh
 from samebits.zero.integer.accumulator import IntegerAccumulator, PeakFinder
 from samebits.zero.integer.reduce_scatter import IntegerReduceScatter
@@ -57,14 +54,11 @@ class IntegerCompute(ABC):
         sums = memory.integers
         self._accumulator = IntegerAccumulator(spec, layout, mesh.rank, memory, sums, replica.clock)
         self._reduce_scatter = IntegerReduceScatter(spec, layout, memory, sums, optimizer, mesh)
-        self._kept = KeptLeaves(spec, layout, memory, mesh, self._reduce_scatter)
-        self._ledger = memory.ledgers.get(mesh.rank)
         self._computing = ThreadPoolExecutor(1, "passes", self._begin_thread)
         self._shipping = ThreadPoolExecutor(1, "gradients")
         self._shipping.submit(sums.sums[mesh.rank].will_use)
         self._running: dict[int, Future[Totals]] = {}
         self._attempts: dict[int, quanta.Try] = {}  # the latest of each step that is running
-        self._computed = quanta.FIRST_TRY  # the one that the passes' thread is at
         self._not_finite: dict[int, set[str]] = {}
         self._failure: BaseException | None = None
         self._idle_since = time.perf_counter()
@@ -103,14 +97,6 @@ class IntegerCompute(ABC):
         """Lower a step's program and touch its memory, in the background."""
         self._submit(partial(self._replica.program, step, 1))
 
-    def take_kept_leaves(self, loaded: int, blocks: Sequence[Sequence[Block]]) -> int:
-        """As `KeptLeaves.agree`. The sums then travel while the missing leaves are computed."""
-        last_kept = self._kept.agree(loaded, blocks)
-        self._reduce_scatter.kept_leaves = self._kept.finished()
-        if last_kept:
-            self._shipping.submit(self._ship, self._kept.deliver)
-        return last_kept
-
     def allow(self, step: int) -> None:
         self._begin(step, quanta.first_try(self._spec, step))
 
@@ -118,21 +104,18 @@ class IntegerCompute(ABC):
         """Compute a step again, for all ranks together. The next one keeps any sums that it has."""
         for later in self._running.values():
             later.result()
-        self._kept.forget(step)
-        self._reduce_scatter.kept_leaves.pop(step, None)
         self._totals.all_reduce(Totals(f"another try of step {step}", self._mesh.rank))
         self._begin(step, attempt)
 
     def _begin(self, step: int, attempt: quanta.Try) -> None:
         self._attempts[step] = attempt
         self._running[step] = self._submit(partial(self._compute_step, step, attempt))
-        self._shipping.submit(self._ship, partial(self._reduce_scatter.ship, step, attempt))
+        self._shipping.submit(self._ship, step)
 
     def passes(self, step: int) -> Totals:
-        return self._kept.with_results(step, self._running.pop(step).result())
+        return self._running.pop(step).result()
 
     def reduce(self, step: int, part: Totals) -> Totals:
-        self._kept.wait_for_sums(step)
         squares, coarsest, peaks = self._reduce_scatter.collect(step, self._attempts.pop(step))
         exact_sum = None if part.squares is None else in_decimal(squares)
         return replace(part, squares=exact_sum, coarsest=coarsest, peaks=peaks)
@@ -141,9 +124,7 @@ class IntegerCompute(ABC):
         return self._not_finite.pop(step)
 
     def all_reduce(self, step: int, part: Totals) -> Totals:
-        total = self._totals.all_reduce(part)
-        self._reduce_scatter.agreed = step
-        return total
+        return self._totals.all_reduce(part)
 
     def score(self, dataset: Dataset, batches: int, step: int) -> Totals:
         return self._between_passes(partial(self._score, dataset, batches, step))
@@ -159,21 +140,11 @@ class IntegerCompute(ABC):
         leaf: int,
         is_last: Callable[[], bool],
         crossing: Crossing = UNCUT,
-        inputs: int | None = None,
     ) -> PassResult:
-        """Add a leaf to the accumulator. `inputs` is the hash of what other stages sent for it."""
-        self._kept.require_same_inputs(step, leaf, inputs)
-        kept, accumulator = self._kept.terms(step, leaf), self._accumulator
-        position = self._memory.integers.progress.done(self._mesh.rank)
-        self._note(ledger.Began(leaf, position, kept, inputs))
-        accumulator.begin_leaf(leaf, is_last, offers.from_bytes(kept))
-        result = self._replica.backward(program, step, Span(leaf, leaf + 1), accumulator, crossing)
-        self._note(ledger.Passed(leaf, _for_the_record(result), self._replica.clock.seconds()))
-        return result
-
-    def _note(self, note: ledger.Note) -> None:
-        if self._ledger and self._computed.number == 1:
-            self._ledger.note(note)
+        """Add a leaf to the accumulator."""
+        accumulator = self._accumulator
+        accumulator.begin_leaf(leaf, is_last)
+        return self._replica.backward(program, step, Span(leaf, leaf + 1), accumulator, crossing)
 
     def _peak_finder(self) -> PeakFinder:
         return PeakFinder(self._spec.graph, self._memory.integers.sums[self._mesh.rank])
@@ -201,15 +172,10 @@ class IntegerCompute(ABC):
 
     def _compute_step(self, step: int, attempt: quanta.Try) -> Totals:
         self._mesh.timeline.since("step wait", self._idle_since)
-        self._computed = attempt
-        if self._ledger and attempt.number > 1:
-            self._ledger.note_overwriting()
         copy = self._memory.copies[self._memory.turn_of(step)]
         self._accumulator.begin_step(step, copy.quanta, attempt)
-        self._note(ledger.Opened(step, self._kept.sources(step)))
         part = self._replica.finish(step, self._run_passes(step))
         flags = self._accumulator.end_step()
-        self._note(ledger.Closed(flags))
         self._idle_since = time.perf_counter()
         self._not_finite[step] = set(quanta.flagged(flags, quanta.NOT_FINITE))
         # `reduce` fills in the sum of squares. None stands for a gradient that is not finite.
@@ -220,14 +186,8 @@ class IntegerCompute(ABC):
             term_peaks=quanta.term_peaks(flags),
         )
 
-    def _ship(self, send: Callable[[], None]) -> None:
+    def _ship(self, step: int) -> None:
         try:
-            send()
+            self._reduce_scatter.ship(step)
         except BaseException as error:
             self._mesh.fail(error)  # the owners are waiting for this thread, and would never ask
-
-
-def _for_the_record(result: PassResult) -> offers.LeafResult | None:
-    if result.loss is None:
-        return None
-    return offers.LeafResult(float(result.loss), result.targets, named(result.sums), result.worst)

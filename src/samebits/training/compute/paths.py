@@ -25,7 +25,7 @@ from samebits.layout.stages import Stage
 from samebits.runtime.crossing import frame_bytes
 from samebits.spec import Spec
 from samebits.system.loop import Callback
-from samebits.training.compute.claims import CLAIM, Missing, read_claim
+from samebits.training.compute.claims import CLAIM, read_claim
 from samebits.transport.frames import BadFrame
 from samebits.transport.mesh import Mesh, sent_by
 
@@ -39,10 +39,7 @@ Claim = Callable[[int, Pass | None], None]  # asks for a leaf of a step, as that
 class Paths:
     """One rank's part. The thread of its passes calls all of this but `allow` and `halt`."""
 
-    def __init__(
-        self, spec: Spec, layout: Layout, stage: Stage, mesh: Mesh, missing: Missing
-    ) -> None:
-        self._missing = missing
+    def __init__(self, spec: Spec, layout: Layout, stage: Stage, mesh: Mesh) -> None:
         self._spec, self._tp, self._stage, self._mesh = spec, layout.tp, stage, mesh
         self._replica, self._tp_rank = divmod(mesh.rank, layout.tp)
         self._group = layout.group_of(mesh.rank)
@@ -188,12 +185,12 @@ class Paths:
 
     def _answer_claim(self, frame: memoryview) -> None:
         replica, step, busy, seconds = read_claim(frame, self._replicas[0])
-        leaves, now = self._missing(step), time.monotonic()
-        for told, news in self._router.claim(replica, step, len(leaves), now, busy, seconds):
+        leaves, now = self._spec.leaves(step), time.monotonic()
+        for told, news in self._router.claim(replica, step, leaves, now, busy, seconds):
             if isinstance(news, Closed):
                 self._mesh.send(told * self._tp, step, "closed", [_CLOSED.pack(*news)])
             else:
-                label = self._label.pack(step, leaves[news.leaf], *news.path)
+                label = self._label.pack(step, news.leaf, *news.path)
                 self._mesh.send(told * self._tp, step, "path", [label])
 
     def _take_pace(self, frame: memoryview) -> None:

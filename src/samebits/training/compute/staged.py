@@ -6,8 +6,6 @@ halves its activations wait in a slot, while the replica runs other leaves.
 
 from functools import partial
 
-from xxhash import xxh3_64_intdigest
-
 from samebits.arithmetic.tree import Span
 from samebits.calls.builder import Crossing
 from samebits.data import Dataset
@@ -24,11 +22,10 @@ from samebits.training.totals import Totals
 class StagedCompute(IntegerCompute):
     def _set_up(self) -> None:
         stage = self._memory.stage
-        self._paths = Paths(self._spec, self._layout, stage, self._mesh, self._kept.missing)
+        self._paths = Paths(self._spec, self._layout, stage, self._mesh)
         self._fixed = FixedPaths(self._spec.graph, self._layout, stage, self._mesh)
         self._seconds = {"forward": 0.0, "backward": 0.0}  # of the last such pass, without waits
         self._unreported = 0.0  # the last leaf's seconds, until rank 0 has been told
-        self._received: dict[int, int] = {}  # by slot, the hash of its forward pass's inputs
 
     def _begin(self, step: int, attempt: quanta.Try) -> None:
         self._paths.allow(step)  # For a second try, that takes back the next step, which is done.
@@ -67,12 +64,10 @@ class StagedCompute(IntegerCompute):
             crossing = Crossing(received, partial(self._paths.send, each))
             leaves, began = Span(each.leaf, each.leaf + 1), clock.seconds()
             if each.kind == "forward":
-                self._received[each.slot] = xxh3_64_intdigest(received)
                 replica.forward(each.step, leaves, crossing, each.slot)
             else:
                 is_last = partial(bool, each.is_last)
-                inputs = xxh3_64_intdigest(received, self._received[each.slot])
-                results.append(self._backward(program, step, each.leaf, is_last, crossing, inputs))
+                results.append(self._backward(program, step, each.leaf, is_last, crossing))
             self._note_time(each, clock.seconds() - began)
             if self._memory.stage.number and self._unreported:
                 self._paths.report(step, self._take_pace())

@@ -6,5 +6,5 @@
     tally     what ranks add to the step's totals
     checks    one rank's part in all that, as `Worker.step` calls it
 
-`state.spot_checks` has what they report. See journal/spot-checks.md for why a piece is one call.
+`results.spot_checks` has what they report. See journal/spot-checks.md for why a piece is one call.
 """

@@ -61,17 +61,12 @@ class SpotChecks:
         self._debts = Debts()
         self._held: dict[Kind, Piece | None] = {}  # drawn, and to be given in the next round
 
-    def answer_for(self, step: int) -> None:
-        """Notes that this host computed leaves up to `step` in an earlier generation."""
-        self._earlier_work = max(self._earlier_work, step)
-
     def begin(self, step: int) -> None:
         """Before the step's first pass. With a delay, the step before is still open."""
         if not self._kinds:
             self._began = self._clock()
             if not self._steps:
-                self._loaded_step = step - 1
-                self.answer_for(step - 1)
+                self._loaded_step = self._earlier_work = step - 1
         owed = self._debts.owed
         self._kinds[step] = kinds = self._schedule.choose(step)
         if self._budget and (kinds or owed or not self._schedule.taken):

@@ -4,8 +4,6 @@
     accumulator     backward rounds each leaf's gradient, and adds it there
     reduce_scatter  a host sends one sum to each owner, however many leaves it took
     coding          such a sum in about five bits a value
-    progress        how far each rank has got, so that its sums can be used after its death
-    parcels         coded sums that say where they belong, for a later generation
     operations      the adding and the coding, in calls that spot checks can redo
 
 optim/quanta.py has the arithmetic.

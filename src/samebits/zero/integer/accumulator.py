@@ -45,7 +45,6 @@ class IntegerAccumulator:
                 self._rows[info.name] = slice(start, start + count)
         self._offset, self._flags = self._sums.offset, self._sums.flags
         self._calls: dict[tuple[Writer, bool, int], list[Callable[[], object]]] = {}
-        self._rank, self._progress = rank, memory.progress
         self._steps = 0
 
     def begin_step(self, step: int, sizes: Mapping[str, Array], attempt: quanta.Try) -> None:
@@ -58,38 +57,28 @@ class IntegerAccumulator:
         for flags in self._flags.values():
             flags.fill(0)
 
-    def begin_leaf(self, leaf: int, is_last: Callable[[], bool], kept: int) -> None:
-        """`is_last` is asked as late as possible, since its answer may come from another host.
-
-        `kept` has a bit for each use that an earlier generation has added for this leaf.
-        """
-        self._kept = kept
+    def begin_leaf(self, leaf: int, is_last: Callable[[], bool]) -> None:
+        """`is_last` is asked as late as possible, since its answer may come from another host."""
         self._leaves += 1
         self._offset_of = partial(self._offsets.of, leaf=leaf)
         self._is_last = is_last
 
     def dense(self, use: int, writer: Writer) -> None:
-        if self._kept >> use & 1:
-            self._skip(use)
-            return
         name = self._uses[use].parameter
         first, sizes = self._touch(name), self._quanta[name]
         key = writer, first, sizes.ctypes.data  # steps take turns with their copies of the quanta
         if key not in self._calls:
             self._calls[key] = self._bind(name, writer, self._rounding(name, first))
         self._offset[0] = self._offset_of(use)
-        self._progress.begin(self._rank)
         for call in self._calls[key]:
             call()
         self._done(use)
 
     def sparse(self, use: int, rows: Array, values: Array) -> None:
-        if self._kept >> use & 1:
-            self._skip(use)
-            return
         name = self._uses[use].parameter
         sums = self._sums.of[name]
-        self._begin_from_zero(name)
+        if self._touch(name):
+            sums.fill(0)
         some = sums[rows]
         self._offset[0] = self._offset_of(use)
         terms.round_touched(some, rows, values, self._rounding(name, first=False))
@@ -101,17 +90,6 @@ class IntegerAccumulator:
         while self._unfinished in self._own_buckets:  # all of them, after no leaves
             self._finish_bucket()
         return self._sums.raised_flags()
-
-    def _skip(self, use: int) -> None:
-        self._begin_from_zero(self._uses[use].parameter)
-        self._done(use)
-
-    def _begin_from_zero(self, name: str) -> None:
-        """Begin a term that doesn't write all of a parameter's sums."""
-        first = self._touch(name)
-        self._progress.begin(self._rank)
-        if first:
-            self._sums.of[name].fill(0)
 
     def _bind(self, name: str, writer: Writer, rounding: Rounding) -> list[Callable[[], object]]:
         sums, scratch = self._sums.of[name], self._sums.scratch
@@ -135,7 +113,6 @@ class IntegerAccumulator:
         return True
 
     def _done(self, use: int) -> None:
-        self._progress.end(self._rank)
         if use != self._buckets.buckets[self._buckets.bucket_of[use]].uses[-1]:
             return
         with self._clock.paused("claim wait"):

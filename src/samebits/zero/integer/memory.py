@@ -13,16 +13,13 @@ from samebits.layout.stages import Stage
 from samebits.optim.quanta import merged
 from samebits.system import shared
 from samebits.system.shared import Barriers
-from samebits.system.tape import Tape
 from samebits.zero.buckets import local_shape
-from samebits.zero.integer.progress import Progress
 
 BY_ROWS = (*LINEAR, "embedding")
 _LINE = 16  # values in a cache line
 _SCRATCH_ROWS = 256
-# For each value. Usual sums fit. A run's first ones take nearly twice that, and are then not kept.
-OUTBOX_BYTES = 1
-_OUTBOX_SLACK = 1 << 20  # bytes, for the labels of a small model's parcels
+# With a delay, the room for each value's code while it waits for the link. Usual sums all fit.
+WAITING_BYTES = 1
 
 
 def accumulator_bytes(graph: Graph, summed: Sequence[ParameterInfo], tp: int) -> int:
@@ -98,28 +95,17 @@ class IntegerMemory:
     """`spaces` has `accumulator_bytes` of shared memory for each of the host's ranks.
 
     For each `tp_rank` and bucket, `written` opens in each step once every replica here has added
-    its last leaf, and `read` once their sums may be written over. A rank that has one of the
-    `outboxes` leaves a step's sums there as it sends them.
+    its last leaf, and `read` once their sums may be written over.
     """
 
     def __init__(
-        self,
-        stage: Stage,
-        layout: Layout,
-        host: int,
-        buckets: int,
-        spaces: list[Array],
-        has_outboxes: bool = False,
+        self, stage: Stage, layout: Layout, host: int, buckets: int, spaces: list[Array]
     ) -> None:
         ranks = layout.ranks_on(host)
         self.sums = {
             rank: Sums(stage.summed, layout.tp, buckets, space)
             for rank, space in zip(ranks, spaces, strict=True)
         }
-        self.progress = Progress(ranks, layout.tp)
-        values = sum(math.prod(local_shape(info, layout.tp)) for info in stage.summed)
-        room = OUTBOX_BYTES * values + _OUTBOX_SLACK
-        self.outboxes = {rank: Tape(room) for rank in ranks if has_outboxes}
         groups = {rank % layout.tp: layout.dp_group_on(host, rank % layout.tp) for rank in ranks}
         self.written = {at: Barriers([len(group)] * buckets) for at, group in groups.items()}
         self.read = {at: Barriers([len(group)] * buckets) for at, group in groups.items()}

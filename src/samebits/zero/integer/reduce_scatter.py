@@ -10,6 +10,7 @@ import math
 import struct
 import threading
 from collections import defaultdict, deque
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -20,18 +21,17 @@ from samebits.optim import clipping, quanta
 from samebits.spec import Spec
 from samebits.store.checkpoints.sums import CODE_SLACK
 from samebits.system.loop import Callback
-from samebits.system.tape import Tape
 from samebits.transport.frames import BadFrame
 from samebits.transport.mesh import Mesh, Transfer
-from samebits.zero.integer import coding, operations, parcels
-from samebits.zero.integer.memory import IntegerMemory
+from samebits.zero.integer import coding, operations
+from samebits.zero.integer.memory import WAITING_BYTES, IntegerMemory
 from samebits.zero.memory import ZeroMemory
 from samebits.zero.partition import Piece
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 
 _LABEL = struct.Struct("<3I")  # the step, the bucket, and how many leaves
 _OPERATION = "integer sums"
-_MOST_COPIED_BYTES = 32 << 20  # of a rank's frames that wait for the link outside an outbox
+_MOST_COPIED_BYTES = 32 << 20  # of a rank's frames that wait for the link, without a delay
 
 
 class Reduced(NamedTuple):
@@ -56,11 +56,7 @@ class _Total:
 
 
 class IntegerReduceScatter:
-    """One rank's part: `ship` as a relay for other hosts' owners, and `collect` as an owner.
-
-    `kept_leaves` says, by step, how many leaves come through `add_kept` and not in frames.
-    `agreed` is the last step whose sums all owners are known to have.
-    """
+    """One rank's part: `ship` as a relay for other hosts' owners, and `collect` as an owner."""
 
     def __init__(
         self,
@@ -89,35 +85,23 @@ class IntegerReduceScatter:
             for bucket, pieces in self._own.items()
         }
         self._leaving: list[list[Transfer]] = [[] for _ in sums]
-        self._copies: deque[tuple[Transfer, int]] = deque()  # with their bytes outside an outbox
-        self._copied_bytes = 0
+        self._copies: deque[tuple[Transfer, int]] = deque()  # with their bytes
+        self._copied_bytes, self._room = 0, _MOST_COPIED_BYTES
+        if spec.train.delay:  # The next step's passes need the accumulators, and must not wait.
+            pieces = (x for each in self._relayed.values() for x in chain(*each.values()))
+            self._room += WAITING_BYTES * sum(math.prod(piece.shape) for piece in pieces)
         self._encoder = coding.Encoder()
         self._steps = 0
-        self.kept_leaves: dict[int, int] = {}
-        self.agreed = 0
-        self._outbox, self._step_in_outbox = memory.outboxes.get(mesh.rank), 0
-        self._numbers = {info.name: at for at, info in enumerate(spec.graph.parameters)}
         mesh.listen(_OPERATION, self._room_for)
 
-    def ship(self, step: int, attempt: quanta.Try) -> None:
+    def ship(self, step: int) -> None:
         """Send each bucket once this host has finished it. For one thread, step after step."""
         self._steps += 1
-        outbox = None
-        for at, bucket in enumerate(self._relayed):
+        for bucket in self._relayed:
             self._written.wait(bucket, self._steps)
-            if at == 0 and attempt.number == 1:  # No later generation can use another try's sums.
-                outbox = self._outbox_for(step)
             with self._mesh.timeline.span("encode", step=step, bucket=bucket):
-                self._ship_bucket(step, bucket, outbox)
+                self._ship_bucket(step, bucket)
             self._read.arrive(bucket)
-
-    def add_kept(self, step: int, piece: Piece, start: int, values: Array) -> None:
-        """Add an earlier generation's sums to a piece of this rank's, from its value `start` on."""
-        bucket = self._bucket_of[piece.info.name]
-        total = self._totals[step % self._in_flight, bucket]
-        with total.changed:
-            sums = total.parts[self._own[bucket].index(piece)]
-            sums.reshape(-1)[start : start + len(values)] += values
 
     def collect(self, step: int, attempt: quanta.Try) -> Reduced:
         """Wait for the step's sums, and leave their values in the optimizer's gradients."""
@@ -126,7 +110,7 @@ class IntegerReduceScatter:
         for bucket, pieces in self._own.items():
             total = self._totals[step % self._in_flight, bucket]
             with total.changed:
-                while total.leaves < self._leaves_in_frames(step):
+                while total.leaves < self._spec.leaves(step):
                     total.changed.wait()
                 for piece, sums in zip(pieces, total.parts, strict=True):
                     name = piece.info.name
@@ -150,22 +134,7 @@ class IntegerReduceScatter:
             squares.append(self._optimizer.squares(bucket))
         return Reduced(clipping.add_squares(squares), coarsest, peaks)
 
-    def _leaves_in_frames(self, step: int) -> int:
-        return self._spec.leaves(step) - self.kept_leaves.get(step, 0)
-
-    def _outbox_for(self, step: int) -> Tape | None:
-        """The emptied outbox, or None while it holds earlier sums that may yet be needed.
-
-        The next step can't begin until those are done with, so this one's are safe in the
-        accumulators.
-        """
-        if not self._outbox or self._step_in_outbox > self.agreed:
-            return None
-        self._outbox.clear()
-        self._step_in_outbox = step
-        return self._outbox
-
-    def _ship_bucket(self, step: int, bucket: int, outbox: Tape | None) -> None:
+    def _ship_bucket(self, step: int, bucket: int) -> None:
         if not (leaves := sum(int(each.leaves[bucket]) for each in self._replicas)):
             return
         for transfer in self._leaving[bucket]:  # so at most one gradient waits for the link
@@ -173,42 +142,30 @@ class IntegerReduceScatter:
         self._leaving[bucket].clear()
         label = _LABEL.pack(step, bucket, leaves)
         for owner, pieces in self._relayed[bucket].items():
-            codes = self._encode(step, bucket, pieces, outbox)
+            codes = self._encode(bucket, pieces)
             sent = self._mesh.send(owner, step, _OPERATION, [label, *codes, CODE_SLACK], bulk=True)
             self._leaving[bucket].append(sent)
-            self._limit_copies(sent, sum(len(code) for code in codes if isinstance(code, bytes)))
+            self._limit_copies(sent, sum(map(len, codes)))
         if total := self._totals.get((step % self._in_flight, bucket)):
             with total.changed:
                 for piece, sums in zip(self._own[bucket], total.parts, strict=True):
                     for more in self._addends(bucket, piece):
                         operations.add(sums, more)
                 total.count(leaves)
-            if outbox:
-                self._encode(step, bucket, self._own[bucket], outbox)
 
     def _limit_copies(self, sent: Transfer, nbytes: int) -> None:
         """Wait while too many copied bytes have yet to leave, since coding can outrun the link."""
-        if nbytes:
-            self._copies.append((sent, nbytes))
-            self._copied_bytes += nbytes
-        while self._copied_bytes > _MOST_COPIED_BYTES and len(self._copies) > 1:
+        self._copies.append((sent, nbytes))
+        self._copied_bytes += nbytes
+        while self._copied_bytes > self._room and len(self._copies) > 1:
             oldest, size = self._copies.popleft()
             oldest.wait()
             self._copied_bytes -= size
 
-    def _encode(
-        self, step: int, bucket: int, pieces: list[Piece], outbox: Tape | None
-    ) -> list[bytes | memoryview]:
-        """The codes of the host's sums of these pieces. They lie in the outbox, if there is one."""
-        codes: list[bytes | memoryview] = []
-        for piece in pieces:
-            start = piece.rows.start * math.prod(piece.shape[1:])
-            for size, code in self._encoder.encode(*self._addends(bucket, piece)):
-                label = parcels.Label(step, self._numbers[piece.info.name], start, size)
-                parcel = outbox.append(*parcels.pack(label, code)) if outbox else None
-                codes.append(parcels.code_of(parcel) if parcel else code.tobytes())
-                start += size
-        return codes
+    def _encode(self, bucket: int, pieces: list[Piece]) -> list[bytes]:
+        """The codes of the host's sums of these pieces."""
+        runs = (self._encoder.encode(*self._addends(bucket, piece)) for piece in pieces)
+        return [code.tobytes() for each in runs for _, code in each]
 
     def _addends(self, bucket: int, piece: Piece) -> list[Array]:
         """The piece's sums in each of the host's replicas that took leaves."""
@@ -231,7 +188,7 @@ class IntegerReduceScatter:
         if not (total := self._totals.get((step % self._in_flight, bucket))):
             raise ValueError(f"rank {self._mesh.rank} owns nothing in bucket {bucket}")
         with total.changed:
-            if total.leaves + leaves > self._leaves_in_frames(step):
+            if total.leaves + leaves > self._spec.leaves(step):
                 raise ValueError(f"step {step} has fewer than {total.leaves + leaves} leaves")
             coding.add(total.parts, frame[_LABEL.size :])
             total.count(leaves)
