@@ -49,6 +49,9 @@ A host now waits ever longer, up to 8 ms for each member, and an owner tries onl
 From the start to step 1, its agent went from 78% of a core to 51%, its tables from 157 MB to 119, and reports from 10,705 to 7,325 (M). A last run, with owners that send differences early too, had 48%, 108 MB and 7,385.
 But both later runs took 23 s to step 1 in place of 16, so the leader's CPU seconds fell only from 12.3 to 12.0 and 11.2. Tests crowded both, and longer waits between retries may be the cause too. I didn't tell those apart, nor time a calm step again.
 
+**A repeat,** with spot checks off as before and with [one limit on all hosts' reads](fleet-store.md#a-rebuilds-reads), took 20.5 s to step 1. The leader and 127 more hosts then went silent, and the next step was committed 16.6 s later, in the second generation (M).
+Its three digests were those of four hosts, though leaves of zeros test little. The machine's load was 190 to 420.
+
 ## What was left as it is
 
 - **The store.** An increment has a file for each shard, however many hosts there are. That is two writes a second for 9B, or about $12 in two weeks at S3's price (W). Fewer files would need an heir to read ranges of a lost host's.

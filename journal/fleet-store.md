@@ -19,6 +19,7 @@ Such folders go when a generation begins, and when the run finishes. Another too
 
 It was the difference of two hosts' dates. It is now that of the store's dates for the log's files, and a leader learns the present by writing an empty file. That is three more requests for each generation.
 To date the entries themselves by the store would have made `status` call a job stalled wherever a file server's clock is wrong.
+With clocks days apart and two leaders killed, `status` now counted 1.1 s of waiting (M).
 A copy of a run has new dates, so it forgets the time between its last step and the copy. While a job is down, `status` still compares the store's date with its reader's.
 
 ## A state whose file has changed
@@ -27,6 +28,7 @@ That was a `Diverged`, which casts doubt on all totals and so restarts every hos
 The leader needn't hear of it, since all that it was told still holds. A flip in memory still restarts all, because it is evidence against the machine.
 
 A disk that spoils every file would have its host rebuild for ever, and that counts as progress. So after a shard's second loss its host prefers memory, and at the fourth it fails alone.
+A storm that flipped, zeroed and emptied lean hosts' files broke no promise, and ended no generation for that (M). Owners rebuilt shards, and one host process died of SIGBUS, as one whose file is emptied does.
 Not covered: a base that changes on the disk between its read and its first checksum is taken for a wrong update, which costs a recheck.
 
 ## Growth
