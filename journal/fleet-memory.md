@@ -40,6 +40,22 @@ Its plan was 28.97, so 8% over. Its own shards began as zeros, since the benchma
 
 Among 24 hosts, a Llama host went only through step 1, and computed no leaf. It peaked at 25.8 GiB, and its host process at 2.6. The ranks' own arenas, which a leaf touches, are 1.5 more. No run began with 32 hosts.
 
+### On a real host
+
+It had 8 Zen 4 vCPUs, 31 GiB and 24 GB of disk. Each model had one run at 391bc2de, with `--hosts 64 --lose 32`. A third, among 24 hosts, was ended early for another measurement.
+
+| | Llama shape | Qwen3.5-9B |
+|---|--:|--:|
+| the peak, GiB; its limit | **27.05**; 29.28 | **27.12**; 29.14 |
+| when | the second update | the second leaf |
+| the most on the disk, GiB | 10.5 | 13.7 |
+| the two leaves, s | 307, 313 | 305, 306 |
+| the update and increment of 143M values, s; of 281M | 22; 31 | 19; 32 |
+| acquiring 138M values, s | 21 | 18 |
+| a full save to a store that drops it, s | 40 | 41 |
+
+The Llama's steps had 56 rows. The benchmark now leaves out a config's ramp.
+
 ## Totals can't be files
 
 An owner's arrays went to files once its budget was full, in the order of their making. States are made first, so the totals were the files.
@@ -100,10 +116,8 @@ A shape has room for the totals of half of the fleet at its start, and keeps tha
 A host with `benchmarks/targets/llama-9b.toml` was waiting for its 63 others after about 6 s. The rest was read, or run in parts.
 
 - **No process holds a model, and no lockstep is needed.** Each owner draws its own shards, in 6 to 24 s. Each host then fetches 17.8 GB, which takes a minute at 0.3 GB/s.
-- **The store needs 500 GB.** A full save has 147 GB in 9,317 files, since a state has 16 bytes a value. Increments have about 10 GB, and the first two twice that. With two saves kept and a third under way, a long run needs more.
-  Step 1 can't be committed before step 0's save, which takes 490 s at the 0.3 GB/s that ten small servers gave.
-- **Steps 1 and 2 are each computed twice,** since a first try only measures. With 128 rows that is eight leaves' time. The job's ramp of 56 rows makes it four.
-- **Leaves of step 2 that begin before step 1's commit are wasted,** since that commit changes their quanta.
+- **A full save has 147 GB** in 9,317 files, since a state has 16 bytes a value. Increments have about 10 GB, and the first two twice that.
+- **Steps 1 and 2 are each computed twice,** since a first try only measures. [real-9b-fleet.md](real-9b-fleet.md) has the start's critical path, and the store's bytes.
 - **The leader is not the limit.** With 64 hosts, a turn of its table takes 10 ms, and 18 for Qwen3.5. A table has 67 KB, and a manifest 1.3 MB. It first spends 7 s on a shape, or 18.
 - **Qwen3.5's import took 100 s** here, on a host that has PyTorch and the published folder.
 
@@ -123,8 +137,39 @@ A host with `benchmarks/targets/llama-9b.toml` was waiting for its 63 others aft
 The leaf's 471 TOP would take 835 core-seconds at the int8 peak, so it runs at about 40% of that. Recomputation is 14% of it, and is memory's price. No attention was computed again, so its spool kept up.
 What is left is in the kernels: attention takes 23% of the time for 13% of the operations. I changed nothing there.
 
+## A rebuild through many increments
+
+A rebuild wrote a whole new state for each step that it went forward. On the real host all that an update writes reaches the disk, at about 150 MB/s.
+`experiments/rebuild_9b.py` takes 143M values, with two of the largest matrices, through ten increments without Newton-Schulz. Its limit of 4.3 GiB stands for what the ranks leave. Each run ended with the owner's hashes.
+
+| Old and new in turn, on six crowded cores | Before | After |
+|---|--:|--:|
+| GB written to files | 25.8, 25.8 | 2.3, 2.3 |
+| seconds | 50, 43 | 22, 35 |
+| the peak of memory, GiB | 0.58 | 2.32 |
+
+This machine's large cache spared its disk nine tenths of the old bytes, so the seconds flatter the old way. The real disk would have needed about 170 s for them. The whole update, with Newton-Schulz, took that host 9 s a step.
+
+- **In place.** A state on the way has no other reader, so the next is written over it. By itself that saves only room, since each step dirties the same pages again.
+- **In idle memory.** That one array is borrowed beyond the budget, if 1.5 GiB stay available. To plan for it would have taken 0.9 GiB from activations for good, or about 4% of every leaf (worked out). The planner is 2.2 GiB over the real peak, so the room is usually there.
+
+## Shards that don't fit
+
+A shape was only checked for the fleet that it began in. Below about 20 hosts, states outgrew the disk and went to memory. `cluster.min_hosts` didn't quite guard that either: after a wait, the survivors took all shards before the newcomers had joined.
+A shape now has a capacity, which is its owner's memory and disk over two states and coded totals. No move takes a host past it.
+
+| If some shard fits nowhere | Why not, or why |
+|---|---|
+| Raise `min_hosts` by itself | One small host would set it for all. |
+| Leave that shard without an owner | Every sender, deadline and report would need a case for it. |
+| Begin again at once, with new shapes | All hosts read the chain, which takes the 9B job ten minutes. |
+| **The table stands still for a watchdog's time, and only then do all begin again** | Joiners end the wait, and no process is lost. |
+
+## Weights in an owner's place
+
+A host copied a shard's weights for each asker, up to 118 MB. It now holds 128 MB and one answer, and tells further askers to come later. I first had askers share a copy. But a torn copy would then spoil several fetches in a row, and they ask for different shards anyway.
+
 ## What remains
 
-- A rebuild writes a whole new state for each step that it goes forward. In files, ten steps of a lost host's shards are 22 GB, or three minutes of a disk at 125 MB/s (worked out).
-- Below about 20 hosts the states outgrow the disk, then take memory, and the host may be killed. Only `cluster.min_hosts` prevents that.
-- A host that is asked for whole weights in an owner's place copies them for each asker.
+- The capacity leaves out the third state that a slow full save may hold, and it counts every value alike.
+- No whole host has gone through a long chain beside a leaf.
