@@ -20,6 +20,12 @@ Beside a sink, small probabilities rounded to zero but still counted in the tota
 
 The last row is worse, probably since a centred sink is no longer small. In the fourth, rounding to bfloat16 is the trouble, so only `fp32` helps.
 
+A published model showed the harm too:
+
+| pythia-70m, two rows of 1,024 tokens of Tiny Shakespeare | `fp32` | `bf16` | `int8-full` | First scheme | Now |
+|---|--:|--:|--:|--:|--:|
+| loss | 4.027 | 4.119 | 4.197 | **4.598** | 4.183 |
+
 ## Options
 
 A centre must not depend on a token that the query doesn't see. These were reasoned about, and not built:
@@ -72,9 +78,23 @@ Products are 78% of the kernels' time, and attention is 16%. No part is far belo
 `experiments/next_precision/long_blocks.sh` makes blocks of 512 with today's rotation, so it bounds their gain from above. They took 4% off the products and 5% off the step, beside the run above.
 The rotation that they need made packing 20 to 35% slower in a mock-up, and without it a model's error more than doubled.
 Blocks across a leaf's pairs were not built. They would join only the slices of Q, K and V's input gradient, which is 2% of this step and already its fastest product.
+On a crowded Ice Lake with VNNI, in four turns, a product of depth 4,096 went from 299, 378, 331 and 273 GOP/s to 299, 399, 364 and 351. One with leaves of 896 went from 297, 341, 317 and 356 to 291, 329, 358 and 314.
+That is 10% and -1% by the means, with more noise than either. Zen 4 and AMX were not timed.
+
+## How it learns
+
+`long_rows.py` trains two layers of 128 on Tiny Shakespeare's bytes, for 600 steps with rows of 512.
+
+| Held-out loss | Seed 0 | Seed 1 | Seed 2 |
+|---|--:|--:|--:|
+| `bf16` | 1.7920 | 1.7904 | 1.7830 |
+| `int8-max` | 1.7901 | 1.7901 | 1.7842 |
+
+The runs of 10,000 steps and of distilgpt2 were not repeated with centres, and nothing wide was trained. `simulate.py` follows the new scheme, but no GPU could be had.
 
 ## Checks
 
 - 683 random cases equal the oracle, with zero rows, infinities, huge values, windows, documents, hidden keys, sinks and dropout. They ran on `plain`, `avx2` and `avx512`, and each on one of `avx512vnni`, an emulated `avx512bf16`, or that with the model of AMX. The suite's test of `neoni8mm` passes under QEMU.
 - Muon in int8 was compared with bfloat16 on 25 matrices: tiny, of rank 1 or 8, constant, a spike, zero rows or columns, and scales from 1e-6 to 1. Norms differed by at most 1.5%, no singular value passed 1.20, and zero lines stayed zero.
-- `python -m tests.promises --fleet --large spot --with int8_max --seed 63`, with rows lengthened to 200 tokens, broke no promise in 36 faults and 145 steps.
+- `python -m tests.promises --fleet --large spot --with int8_max --seed 63`, with rows lengthened to 200 tokens, broke no promise in 36 faults and 145 steps. Nor did `--large lora --seed 64`, in 56 faults and 209 steps.
+- A random Qwen2 with key biases of 100 trained, replayed and exported. Its tokens at TP 2 had the log-probabilities that `score` gives them. Against `fp32`, its scores were off by 0.118 on average, as in `int8-full` (0.121), and by 0.094 in `bf16`.
