@@ -1,8 +1,7 @@
 """Continue SmolLM2-135M with samebits' own arithmetic: on_cpus.py FOLDER THREADS RUN...
 
-FOLDER is `pack.py`'s, for its prose. A RUN is KIND,DELAY,LR,SEED. The delay comes with integer
-sums, and the other runs have float sums. All are in `int8-full`. For AdamW with the delay, first
-remove the refusal in `Spec.__post_init__`.
+FOLDER is `pack.py`'s, for its prose. A RUN is KIND,GRADIENTS,DELAY,LR,SEED. All are in
+`int8-full`.
 """
 
 import json
@@ -38,8 +37,8 @@ def rows(part):
 
 train, held_out = rows("train"), rows("held-out")
 for run in runs:
-    kind, delay, lr, seed = run.split(",")
-    keys = {"delay": 1, "gradients": "integer"} if int(delay) else {}
+    kind, sums, delay, lr, seed = run.split(",")
+    keys = {"delay": int(delay), "gradients": sums}
     model, weights = samebits.pretrained(NAME)
     job = samebits.Job(
         model,

@@ -1,11 +1,12 @@
 """Continue the packed distilgpt2 in PyTorch on a GPU, with samebits' rules for each optimizer.
 
-    probe.py FOLDER TASK RUN...       a RUN is KIND,DELAY,LR,SEED[,MOMENTUM]
+    probe.py FOLDER TASK SWEEP...     a SWEEP is like delay=0,1/lr=1e-4,3e-4, with `run`'s keywords
 
 FOLDER is `pack.py`'s. The task "code" reads the Python files of the installed packages. Products
 are in bfloat16, and sums are floats. Each run prints a line with its held-out loss.
 """
 
+import itertools
 import json
 import lzma
 import math
@@ -20,7 +21,7 @@ import torch
 import torch.nn.functional as F
 from tokenizers import Tokenizer
 
-TASKS = {"prose": (200, 16, 256), "code": (1000, 16, 512)}  # steps, rows and tokens in a row
+TASKS = {"tiny": (4, 256), "prose": (16, 256), "code": (16, 512)}  # a leaf's rows, and their tokens
 LAYERS, HEAD, HELD_OUT_ROWS, END = 6, 64, 256, 50256
 HIDDEN = ["attn.c_attn", "attn.c_proj", "mlp.c_fc", "mlp.c_proj"]
 VECTORS = [f"{x}.bias" for x in HIDDEN] + [f"ln_{n}.{x}" for n in "12" for x in ("weight", "bias")]
@@ -50,13 +51,15 @@ def rows_of(folder, task):
     if task == "code":
         files = sorted(Path(torch.__file__).parents[1].rglob("*.py"))
         random.Random(0).shuffle(files)
-        texts = [x.read_text(errors="ignore")[:8000] for x in files[:9000]]
+        texts = [x.read_text(errors="ignore")[:8000] for x in files[:16000]]
         parts |= {"held-out": texts[:400], "train": texts[400:]}
-    tokenizer, length = Tokenizer.from_str(parts["tokenizer"]), TASKS[task][2] + 1
-    new_ids = {old: new for new, old in enumerate(parts["kept"])}
+    tokenizer, length = Tokenizer.from_str(parts["tokenizer"]), TASKS[task][1] + 1
+    new_ids = np.full(END + 1, -1)
+    new_ids[parts["kept"]] = range(len(parts["kept"]))
     for part in ("train", "held-out"):
-        tokens = [x for text in tokenizer.encode_batch(parts[part]) for x in [*text.ids, END]]
-        tokens = [new_ids[x] for x in tokens if x in new_ids]
+        encoded = tokenizer.encode_batch_fast(parts[part])
+        tokens = np.concatenate([new_ids[[*text.ids, END]] for text in encoded])
+        tokens = tokens[tokens >= 0]
         yield torch.tensor(tokens[: len(tokens) // length * length]).view(-1, length).cuda()
 
 
@@ -97,9 +100,8 @@ def orthogonal(stack):
 
 class Probe:
     def __init__(self, folder, task):
-        self.steps, self.batch, _ = TASKS[task]
+        self.batch, _ = TASKS[task]
         self.start, (self.train, self.held_out) = load(folder), rows_of(folder, task)
-        assert len(self.train) >= self.steps * self.batch, "too little text"
         self.read = [x.clone().requires_grad_() for x in self.start]
         self.rows = self.train[: self.batch].clone()
         with torch.cuda.stream(torch.cuda.Stream()):
@@ -122,41 +124,56 @@ class Probe:
         batches = self.held_out[:HELD_OUT_ROWS].split(self.batch)
         return torch.stack([self.passes(weights, x) for x in batches]).mean().item()
 
+    def gradient(self, weights, batch):
+        """The mean over the leaves of `batch`, clipped, and its norm before that."""
+        total = [torch.zeros_like(x) for x in weights]
+        for leaf in batch.split(self.batch):
+            self.passes(weights, self.train[leaf])
+            torch._foreach_add_(total, self.gradients, alpha=self.batch / len(batch))
+        norm = torch.stack(torch._foreach_norm(total)).norm()
+        torch._foreach_mul_(total, (1 / norm).clamp(max=1))
+        return total, norm
+
     @torch.no_grad()
-    def run(self, kind, delay, peak, seed, momentum=0.95):
+    def run(self, lr, steps, leaves=1, delay=0, seed=0, warmup=0.1, beta1=0.9, muon=0, reach=1):
+        """`muon` is its momentum, or 0 for AdamW. A forecast adds `reach` times the last change."""
         weights = [x.clone() for x in self.start]
         first, second = ([torch.zeros_like(x) for x in weights] for _ in range(2))
-        order = torch.randperm(len(self.train), generator=torch.Generator().manual_seed(int(seed)))
-        batches, warmup = order.cuda().split(self.batch), self.steps // 10
-        ahead = [weights] * (1 + int(delay))
-        for step in range(1, self.steps + 1):
-            self.passes(ahead.pop(0), self.train[batches[step - 1]])
-            cosine = (1 + math.cos(math.pi * (step - warmup) / (self.steps - warmup))) / 2
-            lr = peak * (step / warmup if step <= warmup else 0.1 + 0.9 * cosine)
-            scale = (1 / torch.stack([x.norm() for x in self.gradients]).norm()).clamp(max=1)
+        order = torch.randperm(len(self.train), generator=torch.Generator().manual_seed(seed))
+        assert len(order) >= steps * leaves * self.batch, "too little text"
+        batches, warmup = order.cuda().split(leaves * self.batch), round(steps * warmup)
+        ahead, norms = [weights] * (1 + delay), []
+        for step in range(1, steps + 1):
+            gradients, norm = self.gradient(ahead.pop(0), batches[step - 1])
+            norms.append(norm)
+            cosine = (1 + math.cos(math.pi * (step - warmup) / (steps - warmup))) / 2
+            rate = lr * (step / warmup if step <= warmup else 0.1 + 0.9 * cosine)
             before, weights = weights, []
-            for w, gradient, m, v in zip(before, self.gradients, first, second, strict=True):
-                g = gradient * scale
-                if kind == "muon" and w.ndim == 3:
-                    update = orthogonal(g.lerp(m.lerp_(g, 1 - momentum), momentum))
+            for w, g, m, v in zip(before, gradients, first, second, strict=True):
+                if muon and w.ndim == 3:
+                    update = orthogonal(g.lerp(m.lerp_(g, 1 - muon), muon))
                 else:
                     v.mul_(0.95).addcmul_(g, g, value=0.05)
-                    root = (v / (1 - 0.95**step)).sqrt_().add_(1e-8).mul_(1 - 0.9**step)
-                    update = m.lerp_(g, 0.1) / root
+                    root = (v / (1 - 0.95**step)).sqrt_().add_(1e-8).mul_(1 - beta1**step)
+                    update = m.lerp_(g, 1 - beta1) / root
                 decay = 0.1 if w.ndim == 3 or any(w is x for x in before[-2:]) else 0
-                weights.append((w * (1 - lr * decay)).sub_(update, alpha=lr))
-            ahead.append(
-                [a.lerp(b, 2) for a, b in zip(before, weights, strict=True)] if delay else weights
-            )
-        return self.held_out_loss(weights)
+                weights.append((w * (1 - rate * decay)).sub_(update, alpha=rate))
+            ahead.append(torch._foreach_lerp(before, weights, 1.0 + reach) if delay else weights)
+        return self.held_out_loss(weights), torch.stack(norms).median().item()
+
+
+def runs_of(sweep):
+    names, values = zip(*(part.split("=") for part in sweep.split("/")), strict=True)
+    for chosen in itertools.product(*(json.loads(f"[{x}]") for x in values)):
+        yield dict(zip(names, chosen, strict=True))
 
 
 if __name__ == "__main__":
     torch.set_float32_matmul_precision("high")
-    folder, task, *runs = sys.argv[1:]
+    folder, task, *sweeps = sys.argv[1:]
     probe, began = Probe(Path(folder), task), time.time()
     print(task, len(probe.train), "rows, from", probe.held_out_loss(probe.start), flush=True)
-    for run in runs:
-        kind, *numbers = run.split(",")
-        loss = probe.run(kind, *map(float, numbers))
-        print(task, run, f"{loss:.5f}", f"{time.time() - began:.0f} s", flush=True)
+    for keys in itertools.chain(*map(runs_of, sweeps)):
+        loss, norm = probe.run(**keys)
+        run = " ".join(f"{name}={value}" for name, value in keys.items())
+        print(task, run, f"{loss:.5f} norm {norm:.2f}, {time.time() - began:.0f} s", flush=True)
