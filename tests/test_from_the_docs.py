@@ -40,8 +40,8 @@ LONG = UNTIED.replace("seq = 5", "seq = 135").replace("1401", "61")
 LONG = LONG.replace("batch = 6", "batch = 2").replace("heads = 4", "heads = 1")
 MOST = LONG.replace("ffn = 20", "ffn = 40").replace("clip", 'kind = "muon", clip')
 INTEGER = UNTIED.replace("seed = 9", 'seed = 9, gradients = "integer"')
-LATE_ADAMW = TIED.replace("[train]", '[train]\ngradients = "integer"\ndelay = 1')
-LATE = LATE_ADAMW.replace("[optimizer]", '[optimizer]\nkind = "muon"')
+LATE = TIED.replace("[train]", '[train]\ngradients = "integer"\ndelay = 1')
+LATE = LATE.replace("[optimizer]", '[optimizer]\nkind = "muon"')
 # An expert gets about 30 routes in a leaf, so in int8 only some weights' gradients are quantized.
 EXPERTS = (
     WIDE.replace("seq = 17", "seq = 20").replace("batch = 6", "batch = 4").replace("601", "61")
@@ -50,7 +50,7 @@ EXPERTS += "experts = { count = 4, choices = 3, ffn = 34, shared_ffn = 6, balanc
 BIASED = (
     LATE + "[model.experts]\ncount = 6\nchoices = 2\nffn = 5\nnormalize = false\nbias_rate = 0.01"
 )
-NAMES = {EXPERTS: "experts", BIASED: "biased", LATE_ADAMW: "late adamw"}
+NAMES = {EXPERTS: "experts", BIASED: "biased"}
 NAMES |= {TIED: "tied", UNTIED: "untied", WIDE: "wide", INTEGER: "integer", LATE: "late"}
 
 
@@ -64,7 +64,6 @@ NAMES |= {TIED: "tied", UNTIED: "untied", WIDE: "wide", INTEGER: "integer", LATE
         pytest.param(MOST, "int8-max", id="two bands and Muon"),
         (EXPERTS, "fp32"),
         (BIASED, "bf16"),
-        (LATE_ADAMW, "bf16"),
     ],
     ids=lambda x: NAMES.get(x, x),
 )

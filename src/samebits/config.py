@@ -72,7 +72,7 @@ class Train(Section, frozen=True):
     # begins with small batches. See journal/batch-ramp.md.
     ramp: tuple[tuple[Count, Count], ...] = ()
     # With 1, no host waits for a step's end. It is off because gradients then come from weights a
-    # step old. Use it for long runs on many hosts. See journal/one-step-late.md.
+    # step old. Use it for long runs with Muon on many hosts. See journal/one-step-late.md.
     delay: Literal[0, 1] = 0
 
     def __post_init__(self) -> None:
@@ -116,7 +116,7 @@ DecayGroup = ParameterGroup
 
 
 class Optimizer(Section, frozen=True):
-    # "muon" reached AdamW's loss with 40% of the tokens in one short run from scratch.
+    # "muon" reached AdamW's loss with 40% of the tokens in one short run, and allows `train.delay`.
     # It is off because its update took a sixth or more of a step on 16 hosts. Use it for long runs
     # with large batches. See journal/muon.md.
     kind: Literal["adamw", "sgd", "muon"] = "adamw"

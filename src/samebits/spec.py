@@ -102,10 +102,10 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     needs_weight: bool = False  # whether a batch without weight would lose the loss's penalty
 
     def __post_init__(self) -> None:
-        if self.train.delay and self.optimizer.kind == "sgd":
+        if self.train.delay and self.optimizer.kind != "muon":
             raise Refused(
-                'train.delay = 1 needs optimizer.kind = "adamw" or "muon". With sgd, late '
-                "gradients may learn much worse. Change the optimizer, or leave the delay out."
+                f'train.delay = 1 needs optimizer.kind = "muon". With {self.optimizer.kind}, late '
+                "gradients may learn much worse. Use Muon, or leave the delay out."
             )
 
     def rows(self, step: int) -> Span:

@@ -6,7 +6,6 @@ pytestmark = pytest.mark.slow
 
 JOBS = {
     "plain": (),
-    "adamw": ("optimizer.kind=adamw", "train.precision=int8-full"),
     "tied in int8": ("model.tied=true", "train.precision=int8"),
     "experts": (
         "model.experts.count=4",

@@ -47,11 +47,6 @@ def test_shards_that_fit_nowhere_wait_for_enough_joiners(run):
     outlives(run, survivors, before, [*survivors, *run.hosts(2)])
 
 
-def test_heirs_go_forward_through_adamw(run):
-    run.overrides += ("optimizer.kind=adamw",)
-    test_a_killed_host(run, 2)
-
-
 def test_a_notice(run, copies):
     *survivors, leaver = run.begin(3)
     before = processes_of(*survivors)

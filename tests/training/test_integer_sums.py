@@ -60,11 +60,6 @@ def test_integer_sums_work_with_every_optimizer(kind):
     assert sharded(job, layout, range(1, 5)) == reference(job, 4)
 
 
-def test_adamw_with_a_delay_equals_the_reference():
-    job = integer_job(1, Optimizer(), precision="bf16")
-    assert sharded(job, layout_of([2, 2], tp=2, micro_batch=1), range(1, 6)) == reference(job, 5)
-
-
 @pytest.mark.parametrize("delay", [0, 1])
 def test_the_plain_interpreter_agrees(delay):
     job = integer_job(delay, precision="bf16")
@@ -305,7 +300,7 @@ def test_an_infinite_gradient_under_a_finite_loss_reaches_the_totals():
 
 @pytest.mark.parametrize(
     ("train", "optimizer", "problem"),
-    [({}, MUON, "train.gradients"), ({"gradients": "integer"}, Optimizer("sgd"), "optimizer.kind")],
+    [({}, MUON, "train.gradients"), ({"gradients": "integer"}, Optimizer(), "optimizer.kind")],
 )
 def test_a_delay_is_refused_where_it_was_not_shown_to_be_sound(train, optimizer, problem):
     with pytest.raises(Refused, match=f"train.delay = 1 needs {problem}"):
