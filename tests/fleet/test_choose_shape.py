@@ -89,3 +89,9 @@ def test_a_shapes_capacity_holds_its_own_load_and_ends_with_its_memory_and_disk(
     assert values / 16 < shape.capacity < (shape.owner_bytes + shape.disk_bytes) / 32
     assert chosen(spec, 12, diskless=True).capacity > values / 8
     assert chosen(spec, 200).capacity is None
+
+
+def test_cores_that_no_replica_has_a_leaf_for_go_to_threads():
+    spec = spec_of("target.toml", "model.layers=1", "train.batch=48")
+    shape = chosen(spec, 30, tp=1)  # Two open steps have six leaves for each host.
+    assert (shape.replicas, shape.threads) == (4, 2)

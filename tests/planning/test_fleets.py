@@ -66,7 +66,10 @@ def test_a_start_gets_the_step_and_layout_that_were_planned(delay, tmp_path):
 
     planned, started = lines("plan", *job), lines("train", *job, "--run", tmp_path, "--until=1")
     layout = next(line for line in planned if line.startswith("layout"))
-    assert started[0].split(": ", 1)[1] in layout
+    assert layout.endswith(started[0].split(": ", 1)[1])
+    assert layout.split(maxsplit=1) in [
+        line.split(maxsplit=1) for line in lines("status", tmp_path)
+    ]
     assert layout.endswith("on the fleet's step") == bool(delay)
     reasons = [[line for line in each if "doesn't take" in line] for each in (planned, started)]
     assert reasons[0] == reasons[1] and len(reasons[0]) == 1 - delay
@@ -83,5 +86,8 @@ def test_the_recipe_puts_the_2b_model_on_the_fleets_step(tmp_path):
     shown = jobs.samebits(*line, cwd=tmp_path).stdout
     assert "on the fleet's step" in shown and "doesn't take" not in shown
     assert all(words in shown for words in ("tokens/s", "days", "core-hours, $", "250 steps"))
-    shown = jobs.samebits(*line, "--set=train.delay=0", cwd=tmp_path).stdout
+    assert "reads each row of data over 20 times" in shown
+    fewer = "--set=train.batch=4", "--set=train.steps=9", "--set=schedule={}"
+    shown = jobs.samebits(*line, *fewer, "--set=train.delay=0", cwd=tmp_path).stdout
+    assert "reads each row" not in shown
     assert "doesn't take the fleet's step, because it lacks train.delay = 1" in shown

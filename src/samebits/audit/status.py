@@ -50,6 +50,7 @@ class Period(Struct, frozen=True):
     """A generation. It began at `time`, after `step`, and had `redone` logged steps to do again.
 
     Where the whole log has been read, it also has the `joiners` that came while it went on.
+    `is_fleet` says whether its hosts take the fleet's step.
     """
 
     generation: int
@@ -63,6 +64,7 @@ class Period(Struct, frozen=True):
     versions: dict[str, str]
     quarantined: tuple[Quarantined, ...] = ()
     joiners: tuple[Host, ...] = ()
+    is_fleet: bool = False
 
 
 class HostSpeed(Struct, frozen=True):
@@ -298,6 +300,7 @@ def period_of(record: Record) -> Period | None:
         entry.layout,
         entry.versions,
         entry.quarantined,
+        is_fleet=bool(entry.fleet),
     )
 
 

@@ -11,9 +11,11 @@ from samebits import text
 from samebits.api.plan import USUAL_LINK_GBIT, Bill, Plan, Rates, Situation, plan
 from samebits.cli import options
 from samebits.cli.display import without_a_fleet
+from samebits.fleet.choice import ON_THE_FLEETS_STEP
 
 _RATES = Rates()
 _ZONE_DOLLARS_A_GB = 0.02
+_MANY_EPOCHS = 20  # far more than a language model gains from
 
 
 def _one_or_more(_: object, __: object, value: str | None) -> float | tuple[float, ...] | None:
@@ -58,6 +60,11 @@ def command(config: Path, as_json: bool, **arguments: Any) -> None:
         click.echo(f"{label:<14}{value}".rstrip())
     if len(found.now.layout.ranks) > 1 and found.now.why_no_fleet:
         click.echo(f"\n{without_a_fleet(found.now.why_no_fleet)}")
+    if repeated := [name for name, count in found.epochs.items() if count > _MANY_EPOCHS]:
+        click.echo(
+            f"\nThe run reads each row of {', '.join(repeated)} over {_MANY_EPOCHS} times, so the "
+            "model may learn them by heart. Add data, or lower train.steps."
+        )
     if found.needed_watchdog:
         setting = f"cluster.watchdog={found.needed_watchdog}"
         click.echo(f"\nA first step may outlast the watchdog. Train with --set {setting}")
@@ -130,7 +137,7 @@ def _bill(bill: Bill) -> str:
 
 
 def _needs(situation: Situation) -> Iterator[tuple[str, str]]:
-    fleet = ", on the fleet's step" * (not situation.why_no_fleet)
+    fleet = ON_THE_FLEETS_STEP * (not situation.why_no_fleet)
     yield "layout", situation.layout.describe() + fleet
     needed, most = text.size(sum(situation.memory.values())), text.size(situation.most_memory)
     spare = f"; up to {most} with what it takes of the spare memory" * (most != needed)

@@ -12,6 +12,7 @@ from samebits import text
 from samebits.audit.status import Period, Status, describe_layout, status
 from samebits.cli import options
 from samebits.errors import SamebitsError, Unavailable
+from samebits.fleet.choice import ON_THE_FLEETS_STEP
 from samebits.results.record import RATE_STEPS
 
 _LOST = {
@@ -77,7 +78,8 @@ def _lines(run: Status, whole: bool) -> Iterator[tuple[str, str]]:
     yield from _progress(run, whole)
     lists = {"amended": [each.describe() for each in run.amendments]}
     if current := run.current:
-        yield "layout", describe_layout(current.layout, current.hosts)
+        layout = describe_layout(current.layout, current.hosts)
+        yield "layout", layout + ON_THE_FLEETS_STEP * current.is_fleet
         yield "hosts", "\n".join(_hosts(run, current, whole))
         lists["left out"] = list(_left_out(current))
     if run.spot_checks.passed:

@@ -18,6 +18,7 @@ from samebits.spec import Spec
 FEWEST_HOSTS = 2  # A lone host has no change to outlive.
 SLOW_LEAF_FLOPS = 2e12  # about a second on a host, beside which a claim and a commit cost little
 FLOPS_A_VALUE = 6000  # of a leaf, for each value that it streams. Coding then adds under a fifth.
+ON_THE_FLEETS_STEP = ", on the fleet's step"  # after a layout's description
 _MEMORY_BITS = 7  # that count of a host's memory, so that hosts of one kind get one shape
 
 

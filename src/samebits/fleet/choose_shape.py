@@ -95,7 +95,11 @@ def _by_speed(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) -> 
 
     with_a_leaf = math.ceil(OPEN_STEPS * graph.leaves / hosts)
     wished = [tp for tp in degrees if tp == wishes.tp] or degrees
-    shapes = [shape_of(tp, min(host.ranks // tp, with_a_leaf)) for tp in wished]
+    shapes = [
+        shape_of(tp, replicas)
+        for tp in wished
+        for replicas in range(1, min(host.ranks // tp, with_a_leaf) + 1)
+    ]
     fastest = max(map(speed, shapes))
     best = [shape for shape in shapes if TIE * speed(shape) >= fastest][-1]
     yield from (shape_of(best.tp, replicas) for replicas in range(best.replicas, 0, -1))

@@ -24,7 +24,7 @@ from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.config import Settings
 from samebits.data.in_script import RowServer
 from samebits.errors import Refused, SamebitsError, Unavailable
-from samebits.fleet.choice import known_why_not
+from samebits.fleet.choice import ON_THE_FLEETS_STEP, known_why_not
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.store import Store, open_store
@@ -340,6 +340,7 @@ class News:
                 self._notices.clear()
                 hosts = tuple(peer.name for peer in news.hosts)
                 layout = msgspec.convert(news.layout, Layout).describe()
+                layout += ON_THE_FLEETS_STEP * bool(news.fleet)
                 why = self._why_no_fleet(news)
                 self._on_event(
                     Started(news.generation, news.step, news.until, layout, news.cause, hosts, why)
