@@ -25,3 +25,19 @@ There was one real run: the 2B model on 12 Zen 4 hosts of 8 vCPUs, with 24 rows.
 
 So the last column is a fit, and no test. That run came before several changes that should cut the idle time, so `BUSY` needs fitting again. Its idle share may also not hold with more rows a host.
 The cost of a preemption is worked out, and has met no run: that fleet stalled at its first change.
+
+## A second real run
+
+The same job ran again, with a row alone taking 12.3 s, which is 259 GFLOP/s a core. `plan` was given that rate.
+
+| Hosts | Calm steps, s | `plan`, s |
+|--:|---|--:|
+| 12 or 13 | 43 to 70, with a mean of 58 | 52.3 or 48.3, which is 10 or 17% short |
+| 9 | 55 to 78 | 69.2 |
+
+We kept the constants. A `BUSY` of 0.61 would fit the first line, and put the second above all of its steps.
+
+## Cores without a replica
+
+A host has no more replicas than it gets leaves of two open steps. For the recipe's job on 16 hosts that is six, which left two of eight cores idle, so that 15 hosts were projected to be faster.
+A host's shape may now have fewer replicas, with more threads. Four replicas of two threads cut the projected step from 17.0 to 14.5 s. That is by `THREAD_SCALING`, and wasn't timed.

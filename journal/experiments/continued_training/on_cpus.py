@@ -1,7 +1,7 @@
 """Continue SmolLM2-135M with samebits' own arithmetic: on_cpus.py FOLDER THREADS RUN...
 
 FOLDER is `pack.py`'s, for its prose. A RUN is KIND,GRADIENTS,DELAY,LR,SEED. All are in
-`int8-full`.
+`int8-full`. For AdamW with the delay, first remove the refusal in `Spec.__post_init__`.
 """
 
 import json

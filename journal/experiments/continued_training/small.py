@@ -1,7 +1,8 @@
 """Continue a tiny Llama with samebits' own arithmetic: small.py FOLDER SWEEP...
 
 FOLDER is `pack.py`'s. The first call trains the model on the bytes of Python's library, and keeps
-it there. Runs then continue it on the prose. A SWEEP is as in `probe.py`.
+it there. Runs then continue it on the prose. A SWEEP is as in `probe.py`. For AdamW with the
+delay, first remove the refusal in `Spec.__post_init__`.
 """
 
 import itertools
