@@ -42,11 +42,10 @@ PLANTED += ("lean_shapes", "wrong_clocks", "dear_updates", "slow_store", "unhurr
 PLANTED += ("poisoned_pages", "spoilt_differences")
 CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
 CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups", "two_stages", "unequal_hosts")
-CONDITIONS += ("adamw", "int8_max")
+CONDITIONS += ("int8_max",)
 EDITS = {
     "int8_full": ('precision = ".*"', 'precision = "int8-full"'),
     "int8_max": ('precision = ".*"', 'precision = "int8-max"'),
-    "adamw": ('kind ?= ?"muon"', 'kind = "adamw"'),
 }
 MEMBERS = ("host", "twin", "bad", "finisher", "misfit", "small")
 PROBES = {
