@@ -15,6 +15,7 @@ def edge(beta, read):
         loop = polynomial.polyadd(polynomial.polymul([1, -1], [1, -beta]), feedback)
         if np.abs(np.roots(loop)).max() > 1:
             return sharpness
+    return np.inf
 
 
 READS = {
