@@ -19,6 +19,7 @@ A host that misses the takeover gets back each shard whose heir has no state yet
 
 Its total fails its own check before a spot check can see it. But a sender's wrong check gives the same failure, so a count of failures could bar a sound owner.
 Now the owner makes a frame for itself, adds it, and compares with NumPy. If that fails too, the dispute's entry says so, and the next entry bars the machine.
+At first the thread that noticed ran the test, and the outside check showed that a sound one often notices. Now a thread that adds runs it, on each core in turn.
 A machine that errs only now and then, or only in memory, passes that test. It stays in doubt, and each further error costs a recheck and a longer quarantine.
 The notices had spoken of "this host" on every host, and of two results where there was one.
 

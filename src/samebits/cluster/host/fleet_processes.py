@@ -15,7 +15,7 @@ from samebits.fleet.compute.memory import ComputeMemory
 from samebits.fleet.compute.rank import fork_ranks
 from samebits.fleet.host.acquire import ChainDamaged, MissedHash
 from samebits.fleet.host.process import HostProcess, Identity
-from samebits.fleet.host.totals import WrongSums
+from samebits.fleet.host.wrong_sums import WrongSums
 from samebits.fleet.messages import Table
 from samebits.job import Job
 from samebits.store import Store

@@ -14,6 +14,7 @@ from samebits.fleet import coding, hashes, weight_coding
 from samebits.fleet.host.memory import Memory, Sums
 from samebits.fleet.host.state import State
 from samebits.fleet.host.update import Gradient
+from samebits.fleet.host.wrong_sums import WrongSums
 from samebits.fleet.messages import Serial, Summed, TryId
 from samebits.fleet.transfers import Frame, Term
 from samebits.optim import clipping, quanta
@@ -25,28 +26,6 @@ from samebits.zero.integer import operations
 
 class ChangedFrame(Diverged):
     """A payload hasn't its frame's checksum. The total is as it was."""
-
-
-class WrongSums(Diverged):
-    """The host has added or held sums wrongly, and so may have spoiled earlier updates too.
-
-    A sender's wrong check gives the same, so it is sure only if the host `adds_wrongly` by itself.
-    """
-
-    adds_wrongly = False
-
-
-def adds_wrongly() -> bool:
-    """Whether a frame that this host makes for itself spoils a total. It has sums of every size."""
-    values = np.random.default_rng(0).integers(-(2**29), 2**29, (30, 4096), np.int32)
-    values >>= np.arange(len(values), dtype=np.int32)[:, None]
-    (part, code), total = coding.encode(values, 0), values.copy()
-    try:
-        coding.add(total, 0, [part], code)
-    except ValueError:
-        return True
-    is_checked = hashes.of_sums(total, 0) == 2 * part.sum % 2**32
-    return not (is_checked and np.array_equal(total, 2 * values))
 
 
 class Total:
@@ -175,13 +154,11 @@ class Total:
         return None
 
     def _changed(self) -> Diverged:
-        error = WrongSums(
+        return WrongSums(
             f"This host's sums of {self.shard.info.name} in step {self.id.step} are not those of "
             "the frames that it was sent. Nothing of that step was committed. If this happens "
             "again, test that host's memory and processor."
         )
-        error.adds_wrongly = adds_wrongly()
-        return error
 
     def _misfit(self, sender: str, problem: str) -> Diverged:
         return Diverged(

@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, TypeVar
 
 from samebits.arithmetic import float_mode
+from samebits.fleet.host.wrong_sums import WrongSums
 from samebits.results.spot_checks import Phase
 from samebits.system import machine
 from samebits.system.loop import Loop
@@ -135,7 +136,9 @@ class Workers:
     def _finish(self, future: Future[Result], callback: Callable[[Result], None]) -> None:
         if self._is_closed:
             return
-        if error := future.exception():
+        if isinstance(error := future.exception(), WrongSums):
+            self.then(self.sums.submit(error.after_a_test, order=-1), self._fail)
+        elif error:
             self._fail(error)
         else:
             callback(future.result())
