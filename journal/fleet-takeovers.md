@@ -37,7 +37,7 @@ Lockstep has no generation without steps, so hosts that can't take the fleet's s
 
 The script with 0.8 s a request had trained for 42% of the time. On crowded cores it gave 3%, with no change of leader at all. The likely cause is that the rule compared shards' writes, whose times include their coding.
 The leader also first finished its commits and logged a generation, all over its slow path.
-Now members time a small write while ranks wait for the log. A leader whose renewal of the lease takes 20 times that, and over a second, resigns at once after a time-out of such waiting. It goes on as a member.
-The script then gave 98%, in one run.
+Now members time a small write while ranks wait for the log. A leader whose renewal of the lease takes 20 times that, and over a second, resigns at once after a time-out of such waiting. With that host staying as a member, the script gave 98% in one run.
+But an older test rightly wants it left out, so its resignation now has the next leader do that.
 
 That run also showed that a join just after step 1 put sound hosts in quarantine. Step 1's update raises the quanta of step 2, so the kept copies differed from the checkpoint. No step was wrong. Such a step no longer begins early.

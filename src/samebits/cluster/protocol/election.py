@@ -39,6 +39,7 @@ class Election:
         self._log_read_for: int | None = None  # the number of the lease then
         self._vacated: str | None = None  # a holder that no longer leads
         self._cause = ""  # and why
+        self._slow_holder = ""  # that has just made way for that reason
         self._hold_until = 0.0
         self._yielded_in: int | None = None  # this host's last generation when it gave way
         self._wary = False
@@ -110,6 +111,7 @@ class Election:
             return
         self._follower.unfollow()
         self._vacated, self._cause = holder, resign.cause
+        self._slow_holder = holder if resign.is_slow else ""
         self._look_at = self._context.now
         if resign.hold:
             self._hold_until = self._context.now + resign.hold
@@ -118,7 +120,7 @@ class Election:
     def advance(self) -> None:
         context = self._context
         if self._follower.silence <= 2 * context.beat:
-            self._first_in_silence = None
+            self._first_in_silence, self._slow_holder = None, ""
         if self.leader and self.leader.resignation:
             self.farewell, self._exit_at = self.leader.result, context.now + context.timeout / 4
             self._wary |= bool(self.leader.membership.walled_off)
@@ -320,6 +322,8 @@ class Election:
         else:
             self.leader = Leader(context, cause, deposed, yielded)
         self.leader.has_first_lease = self._lease.number == 1
+        if self._slow_holder:
+            self.leader.leave_out_slow_leader(self._slow_holder)
         if lapsed:
             self.leader.membership.silent_since[deposed] = context.now - self._follower.silence
         self.same_protocol = True

@@ -191,9 +191,9 @@ class Leader:
         elif state.fault and pong.veteran and not was_member:  # The last leader may not have said.
             membership.tell(name, wrong_hosts.notice_of(state.fault, state))
 
-    def resign(self, cause: str, hold: float = 0.0) -> None:
+    def resign(self, cause: str, hold: float = 0.0, is_slow: bool = False) -> None:
         if not self.resignation:
-            self.resignation = m.Resign(cause, hold)
+            self.resignation = m.Resign(cause, hold, is_slow=is_slow)
             self._log.closed = True
             self.membership.tell_all(self.resignation)
             for name, address in self.membership.absent.items():  # They may hear, though we don't.
@@ -206,7 +206,10 @@ class Leader:
         """At once: the next leader redoes the unsaved steps sooner than this one commits them."""
         context = self._context
         context.left_out_until = context.now + FIRST_TERM * context.timeout
-        self.resign(f"the leader {context.name} held up the job with slow commits")
+        self.resign(f"the leader {context.name} held up the job with slow commits", is_slow=True)
+
+    def leave_out_slow_leader(self, name: str) -> None:
+        self._policy.quarantine.add(name, "it held up the job with slow commits")
 
     def advance(self) -> None:
         committer, monitor, membership = self._committer, self._monitor, self.membership

@@ -334,6 +334,7 @@ class Resign(Struct, frozen=True, tag=True):
 
     cause: str
     hold: float = 0.0
+    is_slow: bool = False  # to reach the store, so that the next leader leaves it out
 
 
 class Probe(Struct, frozen=True, tag=True):
