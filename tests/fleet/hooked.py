@@ -22,6 +22,7 @@ from samebits.api import training
 from samebits.cli import main
 from samebits.cluster.host import launch
 from samebits.fleet import choice
+from samebits.fleet.compute.rank import ComputeRank
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.weights import WorkingCopies
 from samebits.job import Job
@@ -47,9 +48,16 @@ def install(traps):
 
     def begin_reading(copies, step, real=WorkingCopies.begin_reading):
         copy = real(copies, step)
-        if copy is not None and takes("flip weights"):
+        if copy is not None and takes("flip masters" if step < 0 else "flip weights"):
             copies._shards[-1].rows[copy].weights.reshape(-1).view(np.uint8)[-2] ^= 64
         return copy
+
+    def score(rank, order, real=ComputeRank._score):
+        """While the file `halt scores` exists, every pass stops after its first leaves."""
+        while order.leaf > 2 and (traps / "halt scores").exists():
+            own("scores are halted").touch()
+            time.sleep(0.01)
+        return real(rank, order)
 
     def add(outbox, parcel, frame, payload, real=Outbox.add):
         if takes("flip frame"):
@@ -90,6 +98,7 @@ def install(traps):
         launch.damage_at_the_end = lambda *_: {}
     choice.choose_shape, WorkingCopies.begin_reading = choose_shape, begin_reading
     Outbox.add, SpillFile.append, Peers._tick = add, append, tick
+    ComputeRank._score = score
 
 
 if __name__ == "__main__":

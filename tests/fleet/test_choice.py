@@ -50,12 +50,12 @@ def test_settings_that_it_cannot_follow(tiny_jobs, settings):
     assert not serves(**settings)
 
 
-def test_it_needs_the_delay_and_no_held_out_data(tiny_jobs):
+def test_it_needs_the_delay_and_may_have_held_out_data(tiny_jobs):
     assert not serves(a_job(delay=0))
     assert not serves(a_job(delay=0, gradients="fp32"))
     job = a_job()
     job.held_out = job.data
-    assert not serves(job)
+    assert serves(job)
 
 
 def test_an_earlier_releases_sums_need_a_checkpoint(tiny_jobs):

@@ -1,7 +1,5 @@
 """Jobs that differ in all that could matter. Each can be split 1, 2 or 4 ways."""
 
-import re
-
 import numpy as np
 
 COMMON = """
@@ -237,7 +235,6 @@ def write_job(folder, name, random, takes_fleet_step=False):
     text = (JOBS | LARGE_JOBS | SCRIPTS)[name]
     if takes_fleet_step:
         recipes = [each for each in RECIPES.get(name, EITHER) if "delay" in each[1]] or EITHER[1::2]
-        text = re.sub(r"(, )?held_out ?= ?\d+|eval = .*", "", text)
     precision, more = random.choice(recipes)
     common = COMMON.format(batch=batch, seed=seed, precision=precision, more=more)
     (folder / "job.toml").write_text(text + common)

@@ -78,8 +78,6 @@ def _obstacles(
         yield "an earlier release's sums can't be streamed before the first checkpoint"
     if (wishes.stages or 1) > 1 or any(host.ranks < (wishes.tp or 1) for host in hosts):
         yield "[layout] spreads a replica over several hosts"
-    if job.held_out is not None or job.held_out_sets:
-        yield "it has held-out data"
     if spec.fed:
         yield "it has a feed"
     if settings.trace.first:

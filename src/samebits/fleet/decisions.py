@@ -43,7 +43,7 @@ def conclude(spec: Spec, shards: Sequence[StateShard], grounds: Grounds) -> Verd
     summary = _summary(shards, grounds.attempt, summed)
     if attempt := quanta.next_try(spec, step, summary):
         return attempt
-    sums = _added([each.named for each in summed] + [each.named for each in results])
+    sums = added([each.named for each in summed] + [each.named for each in results])
     targets = sum(each.targets for each in results)
     squares = clipping.add_squares(_exact(each.squares) for each in summed)
     divisor = metrics.divisor(spec.graph, sums, targets)
@@ -104,7 +104,7 @@ def _exact(decimal: str | None) -> int | None:
     return None if decimal is None else int(decimal)
 
 
-def _added(parts: Sequence[NamedSums]) -> metrics.Sums:
+def added(parts: Sequence[NamedSums]) -> metrics.Sums:
     items = (item for part in parts for item in part.items())
     return metrics.add_by_name(
         (name, metrics.Total(_exact(x), count)) for name, (x, count) in items

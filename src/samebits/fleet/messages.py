@@ -31,11 +31,29 @@ class TryId(NamedTuple):
     """Names a try of a step by all that decides its frames.
 
     `inputs` is a hash of the fleet's first generation, the amended spec, every shard's weights and
-    quanta, and the try's floors.
+    quanta, and the try's floors. A held-out pass is named likewise, with a `step` of `masters_of`.
     """
 
     step: int
     inputs: bytes
+
+    @property
+    def is_held_out(self) -> bool:
+        return self.step < 0
+
+    def name_of(self, leaf: int) -> str:
+        if self.is_held_out:
+            return f"held-out leaf {leaf} of step {masters_of(self.step)}"
+        return f"leaf {leaf} of step {self.step}"
+
+
+def masters_of(step: int) -> int:
+    """Stands for a step's number where the master weights after `step` are meant.
+
+    It is minus the next step, whose weights they differ least from, and whose copy they borrow.
+    The function is its own inverse.
+    """
+    return -(step + 1)
 
 
 # The table
@@ -67,11 +85,15 @@ class Roster(Struct, frozen=True):
 
 
 class OpenStep(Struct, frozen=True):
-    """A step whose leaves may be computed. `weights` has a hash of what it reads of each shard."""
+    """A step whose leaves may be computed. `weights` has a hash of what it reads of each shard.
+
+    The leaves of a held-out pass make no frames. They score so many `rows` of each held-out set.
+    """
 
     id: TryId
     attempt: Try
     weights: tuple[bytes, ...]
+    rows: tuple[int, ...] = ()
 
 
 class Commit(Struct, frozen=True):
@@ -79,12 +101,20 @@ class Commit(Struct, frozen=True):
 
     The chain is empty until the initial state is saved. `states` has a hash of each shard's part of
     the digest, once the leader has seen those parts add up to the committed one.
+    A scored step's `held_out` pass opens once that step is prepared. It `goes_first` unless the
+    step has lost leaves since.
     """
 
     step: int
     chain: tuple[Checkpoint, ...]
     states: tuple[bytes, ...] = ()
     open: tuple[OpenStep, ...] = ()
+    held_out: OpenStep | None = None
+    goes_first: bool = False
+
+    @property
+    def passes(self) -> tuple[OpenStep, ...]:
+        return (*self.open, self.held_out) if self.held_out else self.open
 
 
 class Decided(Struct, frozen=True):
@@ -93,6 +123,7 @@ class Decided(Struct, frozen=True):
     id: TryId
     decision: Decision
     hash: bytes
+    is_scored: bool = False
 
 
 class Save(Struct, frozen=True):
@@ -202,11 +233,15 @@ class Stored(_OfShard, frozen=True):
 
 
 class Prepared(_OfShard, frozen=True):
-    """The decision with that hash would give these. The state is still that of the step before."""
+    """The decision with that hash would give these. The state is still that of the step before.
+
+    If the step is scored, `masters` is the hash of what its held-out pass reads.
+    """
 
     id: TryId
     decided: bytes
     hashes: Hashes
+    masters: bytes = b""
 
 
 class Written(_OfShard, frozen=True):

@@ -224,6 +224,12 @@ class Job:
                     "Make both in the same way."
                 )
 
+    @property
+    def scored_sets(self) -> dict[str, datasets.Dataset]:
+        """Every held-out set, by the prefix of its metrics."""
+        named = {f"eval/{name}": each for name, each in self.held_out_sets.items()}
+        return named if self.held_out is None else {"eval": self.held_out} | named
+
     def _held_out(self) -> dict[str, datasets.Dataset]:
         """Every held-out set, by what a message calls it."""
         named = {f"held-out set {name}": each for name, each in self.held_out_sets.items()}

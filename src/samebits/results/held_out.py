@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
@@ -12,6 +13,7 @@ from samebits.data import Dataset
 from samebits.graph.graph import Graph
 from samebits.results import metrics
 from samebits.results.metrics import Metrics, Total
+from samebits.results.record import StepRecord
 
 
 class RowScorer(Protocol):
@@ -28,6 +30,15 @@ def is_due(evaluation: Evaluation, step: int, last: int) -> bool:
 def rows_used(graph: Graph, dataset: Dataset, batches: int) -> int:
     """How many rows, from the first, the loss in a run's log is taken over."""
     return min(len(dataset), batches * graph.batch)
+
+
+def leaves(graph: Graph, rows: Iterable[int]) -> list[tuple[int, Span]]:
+    """Each leaf's set and rows, if so many `rows` of each set are used."""
+    return [
+        (number, Span(first, min(first + graph.leaf_rows, end)))
+        for number, end in enumerate(rows)
+        for first in range(0, end, graph.leaf_rows)
+    ]
 
 
 def score(
@@ -63,6 +74,13 @@ def means(graph: Graph, sums: Mapping[str, Total]) -> Metrics:
     found = {"loss": mean_loss(graph, sums.get("loss", Total()), sums)}
     found |= metrics.means(graph, sums, prefix="")
     return {name: metrics.if_finite(mean) for name, mean in found.items()}
+
+
+def with_scores(record: StepRecord, scores: Mapping[str, Metrics]) -> StepRecord:
+    """`scores` has each set's `means`, by its name in `Job.scored_sets`."""
+    found = {f"{x}/{name}": value for x in scores for name, value in scores[x].items()}
+    eval_loss = found.pop("eval/loss", None)
+    return replace(record, eval_loss=eval_loss, metrics=record.metrics | found)
 
 
 def mean_loss(graph: Graph, loss: Total, sums: Mapping[str, Total]) -> float:

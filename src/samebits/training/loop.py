@@ -28,8 +28,7 @@ class StepPart(NamedTuple):
 
 def is_scored(job: Job, evaluation: Evaluation, step: int) -> bool:
     """Whether a held-out pass follows the step."""
-    has_sets = job.held_out is not None or bool(job.held_out_sets)
-    return has_sets and held_out.is_due(evaluation, step, job.spec.train.steps)
+    return bool(job.scored_sets) and held_out.is_due(evaluation, step, job.spec.train.steps)
 
 
 def take_steps(
@@ -43,23 +42,17 @@ def take_steps(
 
     A step's time runs from the end of the one before, so it includes what the caller did.
     """
-    sets = {} if job.held_out is None else {"eval": job.held_out}
-    sets |= {f"eval/{name}": dataset for name, dataset in job.held_out_sets.items()}
     began, spec = time.perf_counter(), job.spec
     for step in steps:
-        part, found = take_step(step), Metrics()
+        part, scores = take_step(step), {}
         if evaluation and is_scored(job, evaluation, step):
-            for prefix, dataset in sets.items():
-                scores = evaluate(dataset, evaluation.batches)
-                found |= {f"{prefix}/{name}": value for name, value in scores.items()}
-        eval_loss, ended = found.pop("eval/loss", None), time.perf_counter()
+            scores = {x: evaluate(rows, evaluation.batches) for x, rows in job.scored_sets.items()}
+        ended = time.perf_counter()
         record = replace(
-            part.record,
+            held_out.with_scores(part.record, scores),
             seconds=ended - began,
-            eval_loss=eval_loss,
             lr=schedules.learning_rate(spec, step),
             tokens_seen=spec.tokens_seen(step),
-            metrics=part.record.metrics | found,
         )
         if isinstance(job.data, FedRows):
             record = replace(record, fed=job.data.hash_of(step))

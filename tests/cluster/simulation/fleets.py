@@ -43,6 +43,9 @@ class ToyPlanner:
     def spec(self):
         return toy_spec()
 
+    def held_out_rows(self):
+        return {}
+
     def shapes(self, hosts):
         return [None if host.name in self.too_small else self.shape for host in hosts]
 

@@ -20,6 +20,7 @@ from samebits.job.amended import Change, change_for, needs_change
 from samebits.layout.layout import Layout
 from samebits.planning.moves import RECENT_CHANGES, Earlier, until_next_change
 from samebits.planning.placing import place
+from samebits.results import held_out
 from samebits.spec import Spec
 from samebits.store import Store
 from samebits.store.log.entries import Amended
@@ -77,14 +78,23 @@ class Planner:
         return msgspec.to_builtins(layout), layout.ranks
 
     def serves(self, hosts: Sequence[Peer], has_checkpoint: bool) -> bool:
-        job, amendments = self._job, self._amendments()
         if not self.spec().train.delay:  # This spares most jobs a wait for their amended data.
             return False
-        if needs_change(job, amendments):
-            if isinstance(change := self.open_amended(amendments), Failure):
-                return False
-            job = change.applied(job)
+        if isinstance(job := self._amended_job(), Failure):
+            return False
         return choice.serves(job, self._settings(), host_shapes(hosts), has_checkpoint)
+
+    def held_out_rows(self) -> dict[str, int]:
+        if isinstance(job := self._amended_job(), Failure):
+            raise job.error()
+        graph, batches = job.spec.graph, self._settings().eval.batches
+        return {x: held_out.rows_used(graph, rows, batches) for x, rows in job.scored_sets.items()}
 
     def shapes(self, hosts: Sequence[Peer]) -> list[Shape | None]:
         return choice.shapes_for(self.spec(), host_shapes(hosts), self._settings().layout)
+
+    def _amended_job(self) -> Job | Failure:
+        if not needs_change(self._job, amendments := self._amendments()):
+            return self._job
+        change = self.open_amended(amendments)
+        return change if isinstance(change, Failure) else change.applied(self._job)

@@ -86,6 +86,9 @@ class FleetPlanner(Protocol):
     def spec(self) -> Spec:
         """The job's, with the amendments that the generation has."""
 
+    def held_out_rows(self) -> dict[str, int]:
+        """How many rows a held-out pass uses of each of that job's `scored_sets`."""
+
     def shapes(self, hosts: Sequence[Peer]) -> list[Shape | None]:
         """Each host's as one of these, or None if it has too little memory."""
 

@@ -391,7 +391,7 @@ class Leader:
         context, membership, plan = self._context, self.membership, begin.plan
         is_broken = self._has_lost_a_file and not fleet.shapes
         has_missed = bool(fleet.shapes) and self._policy.missed_digest in plan.chain
-        tracker = FleetTracker(context, plan, history, fleet.spec, is_broken, has_missed)
+        tracker = FleetTracker(context, plan, history, fleet, is_broken, has_missed)
         members = FleetMembers(context, membership, begin, fleet.shapes)
         monitor = FleetMonitor(context, membership, self._policy, members, tracker)
         members.start(members.working, plan)

@@ -47,6 +47,7 @@ class Fleet(NamedTuple):
     """For hosts that take the fleet's step. Their processes begin in these `shapes`, or go on."""
 
     spec: Spec
+    held_out_rows: dict[str, int]
     shapes: tuple[Shape, ...] = ()
 
 
@@ -104,7 +105,8 @@ def _as_a_fleet(
         return None
     shapes = tuple(shaped.values())
     ranks = tuple(shape.ranks for shape in shapes)
-    placed = Placement(tuple(shaped), layout_of(shapes), ranks, fleet=Fleet(planner.spec(), shapes))
+    fleet = Fleet(planner.spec(), planner.held_out_rows(), shapes)
+    placed = Placement(tuple(shaped), layout_of(shapes), ranks, fleet=fleet)
     _require_judges(placed, state)
     return placed
 
@@ -112,7 +114,8 @@ def _as_a_fleet(
 def take_over(planner: FleetPlanner, last: Generation, present: Sequence[Peer]) -> Placement:
     """For a generation that goes on with the processes of the hosts that are `present`."""
     ranks = tuple(last.layout["ranks"])
-    return Placement(named_hosts(last, present), last.layout, ranks, fleet=Fleet(planner.spec()))
+    fleet = Fleet(planner.spec(), planner.held_out_rows())
+    return Placement(named_hosts(last, present), last.layout, ranks, fleet=fleet)
 
 
 def choose_jury(

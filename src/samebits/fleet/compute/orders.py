@@ -9,7 +9,10 @@ from samebits.results.spot_checks import Phase
 
 
 class Order(NamedTuple):
-    """A leaf to compute on a working `copy`. `number` counts a replica's orders from 1."""
+    """A leaf to compute on a working `copy`. `number` counts a replica's orders from 1.
+
+    A leaf of a held-out pass has that pass's `rows`.
+    """
 
     number: int
     step: int
@@ -17,6 +20,7 @@ class Order(NamedTuple):
     leaf: int
     copy: int
     request: object  # for each rank's `Observer`
+    rows: tuple[int, ...] = ()
 
 
 class Piece(NamedTuple):

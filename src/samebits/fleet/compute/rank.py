@@ -16,6 +16,7 @@ from samebits.fleet.messages import LeafResult
 from samebits.fleet.shape import Shape
 from samebits.job import Job
 from samebits.optim import quanta
+from samebits.results import held_out
 from samebits.runtime.weights import ReadCounts
 from samebits.system import machine, pages, shared
 from samebits.system.inherited import Inherited
@@ -106,7 +107,7 @@ class ComputeRank:
         while True:
             order: Order = self._own.orders.receive()
             self._observer.begin(order.step, order.request)
-            result = self._run(order)
+            result = self._score(order) if order.rows else self._run(order)
             self._spool.clear()
             observed = self._observer.end(result is not None)
             if result and not self._is_finite(result):
@@ -139,6 +140,16 @@ class ComputeRank:
         _, loss, targets, sums, worst = self._programs.result_of(program, leaves)
         assert loss is not None
         return LeafResult(float(loss), targets, named(sums), worst, self._clock.seconds())
+
+    def _score(self, order: Order) -> LeafResult:
+        graph, datasets = self._job.spec.graph, list(self._job.scored_sets.values())
+        number, rows = held_out.leaves(graph, order.rows)[order.leaf]
+        self._clock.restart()
+        float_mode.require_standard()
+        totals = self._programs.score(datasets[number], rows, order.copy)
+        float_mode.require_standard()
+        sums = named(zip(held_out.names(graph), totals, strict=True))
+        return LeafResult(0.0, 0, sums, (), self._clock.seconds())
 
     def _is_finite(self, result: LeafResult) -> bool:
         return math.isfinite(result.loss) and not self._stream.flags & quanta.NOT_FINITE

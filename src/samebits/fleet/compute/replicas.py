@@ -55,17 +55,18 @@ class Replicas:
         on_result: Callable[[LeafResult | None], None],
         request: object = None,
         on_observed: Callable[[list[object]], None] = lambda observed: None,
+        rows: tuple[int, ...] = (),
     ) -> Callable[[], set[str]]:
         """Gives a leaf to a free replica. The working `copy` must not change until `on_result`.
 
-        That comes after a frame for each use of each shard. `request` is for each rank's
-        `Observer`, and `on_observed` gets their answers just before `on_result`.
+        That comes after a frame for each use of each shard, unless there are held-out `rows`.
+        `request` is for each rank's `Observer`, and `on_observed` gets their answers just before.
         Returns a function that names the parameters which were read since its last call.
         """
         replica = next(each for each in self._replicas if each.leaf is None)
         self._replicas.remove(replica)  # They take turns, so that spot checks reach every rank.
         self._replicas.append(replica)
-        order = Order(replica.orders + 1, id.step, attempt, leaf, copy, request)
+        order = Order(replica.orders + 1, id.step, attempt, leaf, copy, request, rows)
         replica.begin(_Leaf(id, order, on_frame, on_result, on_observed))
         return replica.newly_read
 
@@ -179,8 +180,9 @@ class _Replica:
                 if partial_frames[key].is_whole:
                     self._pass_on(leaf, piece.use, partial_frames.pop(key))
                     frames += 1
-        if (partial_frames or frames != self._terms) and not self._is_abandoned():
-            raise RuntimeError(f"a leaf gave {frames} whole frames, and not {self._terms}")
+        terms = 0 if leaf.id.is_held_out else self._terms
+        if (partial_frames or frames != terms) and not self._is_abandoned():
+            raise RuntimeError(f"a leaf gave {frames} whole frames, and not {terms}")
         return [ends[at] for at in range(len(rings))]
 
     def _pass_on(self, leaf: _Leaf, use: int, whole: PartialFrame) -> None:

@@ -353,6 +353,8 @@ class OwnedShard:
             new = shared.updater.updated(shared.spec, state, decided.decision, gradient)
             if total:
                 total.check()
+            if decided.is_scored:
+                new.hash_masters()
             return new
 
         def note(new: State) -> None:
@@ -411,7 +413,7 @@ class OwnedShard:
             yield m.Stored(*about, stored.id, stored.files, stored.decided)
         if self._prepared:
             decided, state = self._prepared
-            yield m.Prepared(*about, decided.id, decided.hash, state.hashes)
+            yield m.Prepared(*about, decided.id, decided.hash, state.hashes, state.masters_hash)
         for (step, of_generation), files in self._written.items():
             if of_generation == generation:
                 yield m.Written(*about, step, files)

@@ -5,6 +5,7 @@ So frames and results wait until the copy that they read has been hashed again.
 A leaf's first and last checks hash all of it, and any between only what was read meanwhile.
 """
 
+import math
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -62,14 +63,19 @@ class Passes:
         self._watchdog = watchdog
         self._values = sum(shard.size * len(shard.uses) for shard in shards)
         self._open: dict[TryId, OpenStep] = {}  # the older first
+        self._awaited: int | None = None  # the step whose leaves the next commit needs first
         self._passes: dict[tuple[TryId, int], _Pass] = {}
         self._waiting: list[_Pass] = []
         self._running: set[_Pass] = set()
-        self._leaf_seconds: float | None = None
+        self._leaf_seconds: dict[bool, float] = {}  # of the last leaf, by `is_held_out`
         self.moves = 0
 
-    def follow(self, steps: Sequence[OpenStep], claims: Sequence[Claim]) -> None:
+    def follow(
+        self, steps: Sequence[OpenStep], claims: Sequence[Claim], is_scoring: bool = False
+    ) -> None:
+        """While the fleet `is_scoring`, the last of the `steps` is awaited, and not the first."""
         before, self._open = self._open, {each.id: each for each in steps}
+        self._awaited = steps[-1 if is_scoring else 0].id.step if steps else None
         for id in before.keys() - self._open.keys():
             self._replicas.abandon(id)
         for key in [key for key in self._passes if key[0] not in self._open]:
@@ -85,7 +91,7 @@ class Passes:
             self._passes[key] = _Pass(claim.leaf, Parcel(claim.id))
             self._waiting.append(self._passes[key])
         waiting = (each for each in self._waiting if not each.parcel.is_discarded)
-        self._waiting = sorted(waiting, key=lambda each: each.step)
+        self._waiting = sorted(waiting, key=lambda each: abs(each.step))
         self.advance()
 
     def leaves(self) -> tuple[Leaf, ...]:
@@ -97,16 +103,15 @@ class Passes:
         for each in self._running:
             if each.closed_at is not None and self._clock() - each.closed_at > self._watchdog:
                 raise Unavailable(
-                    f"This host's pass for leaf {each.leaf} of step {each.step} still hangs, "
+                    f"This host's pass for {each.parcel.id.name_of(each.leaf)} still hangs, "
                     f"{self._watchdog:g} s after the other hosts finished that step."
                 )
 
     def room(self) -> int:
         """A leaf that is late may hang, so none is claimed to wait behind it."""
-        ending = 0
-        if self._leaf_seconds is not None:
-            due = self._clock() - self._leaf_seconds
-            ending = sum(abs(each.began - due) <= LEAD_SECONDS for each in self._running)
+        due = {kind: self._clock() - seconds for kind, seconds in self._leaf_seconds.items()}
+        lates = (due.get(x.parcel.id.is_held_out, math.inf) - x.began for x in self._running)
+        ending = sum(abs(late) <= LEAD_SECONDS for late in lates)
         return max(self._replicas.free() + ending - len(self._waiting), 0)
 
     def advance(self) -> None:
@@ -121,18 +126,19 @@ class Passes:
             if (copy := self._copies.begin_reading(first.step)) is None:
                 return
             self._begin(first, copy)
-        oldest = next(iter(self._open), None)
-        if oldest and oldest.step not in ready and not self._waiting:
-            self._copies.aim_at(oldest.step)
+        if self._awaited and self._awaited not in ready and not self._waiting:
+            self._copies.aim_at(self._awaited)
 
     def _begin(self, each: _Pass, copy: int) -> None:
         self._waiting.remove(each)
         self._running.add(each)
         each.copy, each.began, id = copy, self._clock(), each.parcel.id
         on_frame, on_result = partial(self._on_frame, each), partial(self._on_result, each)
-        attempt, checks = self._open[id].attempt, self._checks
+        attempt, rows, checks = self._open[id].attempt, self._open[id].rows, self._checks
+        # A held-out leaf lacks most kinds of call, so it would count as their turn with no check.
+        request = None if id.is_held_out else checks.request()
         each.newly_read = self._replicas.run(
-            id, attempt, each.leaf, copy, on_frame, on_result, checks.request(), checks.on_observed
+            id, attempt, each.leaf, copy, on_frame, on_result, request, checks.on_observed, rows
         )
 
     def _on_frame(self, each: _Pass, frame: Frame, payload: Bytes) -> None:
@@ -148,7 +154,7 @@ class Passes:
         self.moves += 1
         self._running.remove(each)
         if result:
-            self._leaf_seconds = self._clock() - each.began
+            self._leaf_seconds[each.parcel.id.is_held_out] = self._clock() - each.began
         if result and not each.parcel.is_discarded:
             each.ended = result
             self._check(each)

@@ -158,8 +158,8 @@ class HostProcess:
         if roster and commit:
             self._checks.follow(self._table)
             self._owner.follow(self._table)
-            self._copies.follow(commit.open)
-            self._passes.follow(commit.open, self._table.claims)
+            self._copies.follow(commit.passes)
+            self._passes.follow(commit.passes, self._table.claims, commit.goes_first)
         self._reports.follow(self._table)
 
     def _state(self) -> Report:
@@ -235,4 +235,4 @@ class HostProcess:
         roster, commit = self._table.roster, self._table.commit
         if not (roster and commit):
             return False
-        return roster.owners[request.shard].host == self._me and request.step > commit.step
+        return roster.owners[request.shard].host == self._me and abs(request.step) > commit.step

@@ -1,6 +1,6 @@
 """An owner's answers to `FetchWeights`. Every host asks for the same, so each is coded once."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from functools import partial
 from typing import NamedTuple
@@ -13,6 +13,12 @@ from samebits.fleet.transfers import Answer, FetchWeights, Later, Weights
 from samebits.store.backends.files import Buffer
 
 Reply = Callable[[Answer, Sequence[Buffer]], None]
+
+
+class _Version(NamedTuple):
+    state: State
+    later: int
+    hash: bytes
 
 
 class _Difference(NamedTuple):
@@ -28,30 +34,38 @@ class WeightServer:
         self._differences: dict[tuple[int, int], _Difference] = {}
 
     def forget_through(self, step: int) -> None:
-        self._differences = {key: x for key, x in self._differences.items() if key[0] > step}
+        self._differences = {key: x for key, x in self._differences.items() if abs(key[0]) > step}
 
     def serve(self, request: FetchWeights, states: Sequence[State], reply: Reply) -> None:
-        """Only a host that has heard of a commit asks for what the prepared state alone has."""
+        """Of what the prepared state alone has, only its masters are read before the commit."""
         step, since = request.step, request.since
-        reads = (
-            (x, x.hashes.weights[step - x.step - 1]) for x in states if step - x.step in (1, 2)
-        )
-        if not (state := next((x for x, hash in reads if request.hash in (hash, b"")), None)):
+        fitting = (x for x in _versions(step, states) if request.hash in (x.hash, b""))
+        if not (new := next(fitting, None)):
             reply(Later(), ())
             return
-        if since is None or not (payload := self._difference(state, step, since)):
-            rows = partial(state.reads, step - state.step - 1)
+        # No step follows the last one, so the way to its masters leads from the earlier state.
+        old = next(_versions(since, [new.state, *states] if step < 0 else [new.state]), None)
+        if since is None or not (payload := self._difference((step, since), old, new)):
+            rows = partial(new.state.reads, new.later)
             since, payload = None, self._workers.answers.submit(lambda: weight_coding.whole(rows()))
         self._files.then(payload, partial(reply, Weights(since)), partial(reply, Later(), ()))
 
-    def _difference(self, state: State, step: int, since: int) -> Future[list[Buffer]] | None:
-        old, new = since - state.step - 1, step - state.step - 1
-        known, hash = self._differences.get((step, since)), state.hashes.weights[new]
-        if known and known.leads_to == hash:
+    def _difference(
+        self, steps: tuple[int, int], old: _Version | None, new: _Version
+    ) -> Future[list[Buffer]] | None:
+        known = self._differences.get(steps)
+        if known and known.leads_to == new.hash:
             return known.payload
-        if old not in (0, 1):
+        if not old:
             return None
-        quanta, runs = map(state.quanta, (old, new)), map(state.reads_by_run, (old, new))
+        quanta = (x.state.quanta(x.later) for x in (old, new))
+        runs = (x.state.reads_by_run(x.later) for x in (old, new))
         payload = self._workers.answers.submit(partial(weight_coding.of_runs, quanta, *runs))
-        self._differences[step, since] = _Difference(hash, payload)
+        self._differences[steps] = _Difference(new.hash, payload)
         return payload
+
+
+def _versions(step: int | None, states: Sequence[State]) -> Iterator[_Version]:
+    for state in states:
+        if (later := state.later_for(step)) is not None:
+            yield _Version(state, later, state.hash_of(later))

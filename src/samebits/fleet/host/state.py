@@ -18,7 +18,7 @@ from samebits.arithmetic.floats import Array
 from samebits.errors import Diverged, SamebitsError, Unavailable
 from samebits.fleet import hashes, weight_coding
 from samebits.fleet.host.memory import Memory
-from samebits.fleet.messages import Hashes
+from samebits.fleet.messages import Hashes, masters_of
 from samebits.fleet.weight_coding import Rows
 from samebits.graph.blocks import BLOCK_ELEMENTS, BlockRun
 from samebits.optim import optimizer
@@ -33,6 +33,7 @@ from samebits.zero.working_copy import check_rounding
 # have to wait for the interpreter's lock.
 STRETCH_VALUES = 24 * BLOCK_ELEMENTS
 UNHASHED = Hashes(b"", (b"", b""))
+MASTERS = 2  # as `later`: what a held-out pass reads, with the next step's quanta
 
 
 class FileChanged(Unavailable):
@@ -71,6 +72,7 @@ class State:
         self.arrays = [each.reshape(shape) for each, shape in zip(flat, shapes, strict=True)]
         self.stretches = stretches_of(shard)
         self.hashes = UNHASHED
+        self.masters_hash = b""  # until `hash_masters`
         self._checksums: list[int] = []
         self._is_hashed, self._memory = is_hashed, memory
         self._converted: weakref.WeakValueDictionary[int, Array] = weakref.WeakValueDictionary()
@@ -100,6 +102,25 @@ class State:
         """`fill`, for arrays that have their values already."""
         return self.fill(lambda index, arrays: None)
 
+    def hash_masters(self) -> None:
+        if not self.shard.info.trainable:
+            self.masters_hash = self.hashes.weights[0]
+            return
+        hasher = hashes.WeightsHasher()
+        for stretch in self.stretches:
+            hasher.add(self._weights(self._arrays_of(stretch), MASTERS))
+        self.check()
+        self.masters_hash = hasher.finish(self.quanta(MASTERS))
+
+    def later_for(self, step: int | None) -> int | None:
+        """Which of this state's weights `step` reads, if any."""
+        if self.masters_hash and step == masters_of(self.step):
+            return MASTERS
+        return {self.step + 1: 0, self.step + 2: 1}.get(step or 0)
+
+    def hash_of(self, later: int) -> bytes:
+        return (*self.hashes.weights, self.masters_hash)[later]
+
     def check_copy(self, index: int, arrays: Sequence[Array]) -> None:
         """Raises unless these are the rows of that stretch as they were written."""
         if _checksum(arrays) != self._checksums[index]:
@@ -114,7 +135,7 @@ class State:
     def quanta(self, later: int) -> Array | None:
         """Those of the next step, or of the one after it."""
         has_quanta = optimizer.has_quanta(self._spec, self.shard.info)
-        return np.ascontiguousarray(self.arrays[-1][:, later]) if has_quanta else None
+        return np.ascontiguousarray(self.arrays[-1][:, later % MASTERS]) if has_quanta else None
 
     def reads(self, later: int) -> Rows:
         """What that step reads, checked. Hosts that fetch it at the same time share one array."""
@@ -122,7 +143,7 @@ class State:
             if (weights := self._converted.get(later)) is None:
                 weights = self._converted[later] = self._all_weights(later)
         rows = Rows(weights, self.quanta(later))
-        if rows.hash() != self.hashes.weights[later]:
+        if rows.hash() != self.hash_of(later):
             raise self._changed("")
         return rows
 
@@ -132,7 +153,7 @@ class State:
         for rows in weight_coding.runs(self.shard.shape):
             hasher.add(weights := self._weights([each[rows] for each in self.arrays], later))
             yield weights
-        if hasher.finish(self.quanta(later)) != self.hashes.weights[later]:
+        if hasher.finish(self.quanta(later)) != self.hash_of(later):
             raise self._changed("")
 
     def _all_weights(self, later: int) -> Array:
@@ -148,7 +169,8 @@ class State:
 
     def _weights(self, arrays: Sequence[Array], later: int, is_checked: bool = True) -> Array:
         info = self.shard.info
-        source = optimizer.weights_read(self._spec, info, arrays, later)
+        ahead = None if later == MASTERS else later
+        source = optimizer.weights_read(self._spec, info, arrays, ahead)
         if not info.downcast:
             return source
         rounded = recycling.array(source.shape, info.copy_dtype)

@@ -2,6 +2,7 @@
 
 With two copies, the steps use them in turn. With one, the difference between the two open steps
 waits in the spool, and is applied or undone between leaves. Every version's hash is checked.
+A held-out pass is followed as a third open step, whose weights are one more difference away.
 """
 
 import random
@@ -95,9 +96,10 @@ class WorkingCopies:
         for use in self._uses:
             use.goal = None
         # One copy stays with its step while that is open, and otherwise goes to the older.
-        for each in sorted(steps, key=lambda each: (each.id.step in goals, -each.id.step)):
+        for each in sorted(steps, key=lambda each: (each.id.step in goals, -abs(each.id.step))):
             self._uses[self._copy_for(each.id.step)].goal = each
-        for shard in self._shards:
+        is_scoring = any(each.id.is_held_out for each in steps)  # so the commit is yet to come
+        for shard in () if is_scoring else self._shards:
             shard.fetched += [shard.early] if shard.early else []
             shard.early = None
         self._fetches.give_up_waiting()
@@ -330,8 +332,9 @@ def _rows(shard: StateShard, copy: Copy) -> Rows:
     return Rows(weights, None if quanta is None else quanta[shard.rows])
 
 
-def _distance(base: OpenStep, wanted: OpenStep, shard: int) -> tuple[bool, int]:
-    return base.weights[shard] != wanted.weights[shard], abs(base.id.step - wanted.id.step)
+def _distance(base: OpenStep, wanted: OpenStep, shard: int) -> tuple[bool, int, bool]:
+    steps = abs(abs(base.id.step) - abs(wanted.id.step))
+    return base.weights[shard] != wanted.weights[shard], steps, base.id.is_held_out
 
 
 def _follow(route: Route, copies: Sequence[Rows], copy: int, version: bytes) -> bool:

@@ -5,6 +5,7 @@
     owners     which host owns each shard
     leaves     which host computes each leaf
     steps      the committed step and the two open ones: their tries, decisions and hashes
+    scores     which steps have a held-out pass, and what its leaves add up to
     saves      the full saves under way
     deadlines  which hosts hold up the others
 

@@ -32,6 +32,11 @@ class TryLeaves:
             if not (self.added >> leaf & 1 and leaf in self.results):
                 yield leaf
 
+    def all_results(self) -> list[LeafResult] | None:
+        if len(self.results) < self.count:
+            return None
+        return [self.results[leaf][1] for leaf in range(self.count)]
+
 
 class Leaves:
     """A leaf is overdue only after `patience` more seconds. Two results may show a `difference`."""
@@ -86,7 +91,7 @@ class Leaves:
 
     def give_spares(self, hosts: Iterable[HostView], last_step: int, now: float) -> None:
         """An idle host that owes spot checks computes a leaf that another has. Nobody awaits it."""
-        tries = [each for each in self.tries.values() if each.id.step <= last_step]
+        tries = [each for each in self.tries.values() if 0 < each.id.step <= last_step]
         for host in hosts:
             if not host.report.checked.owes or host.room <= 0 or host.unseen_claims:
                 continue
@@ -105,13 +110,14 @@ class Leaves:
     ) -> None:
         if leaf not in leaves.results:
             leaves.results[leaf] = host.name, result
-            host.leaf_seconds = result.seconds
-            self._times.append(result.seconds)
+            if not leaves.id.is_held_out:
+                host.leaf_seconds = result.seconds
+                self._times.append(result.seconds)
         first_host, first = leaves.results[leaf]
         if first_host != host.name and _content(result) != _content(first):
             self.difference = DifferentSums(
-                f"Hosts {first_host} and {host.name} got different results for leaf {leaf} of step "
-                f"{leaves.id.step}."
+                f"Hosts {first_host} and {host.name} got different results for "
+                f"{leaves.id.name_of(leaf)}."
             )
 
     def _by_urgency(
@@ -131,7 +137,7 @@ class Leaves:
                 if is_new or now - leaves.coming_at[leaf] > REPORT_LAG:
                     yield leaves, leaf
             yield from late(leaves, OVERDUE, self._patience)
-        for leaves in tries[:1]:
+        for leaves in (x for x in tries if x is tries[0] or x.id.is_held_out):
             yield from late(leaves, LATE, REPORT_LAG)
 
     def _can_take(self, host: HostView, leaves: TryLeaves, leaf: int, now: float) -> bool:

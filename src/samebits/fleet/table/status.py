@@ -76,10 +76,15 @@ class Status:
                 leaves |= int.from_bytes(fact.leaves, "little")
         return leaves
 
+    def prepared(self, shard: int, decided: m.Decided) -> m.Prepared | None:
+        fact = self.of_try(m.Prepared, shard, decided.id)
+        if fact and fact.decided == decided.hash and (fact.masters or not decided.is_scored):
+            return fact
+        return None
+
     def ready(self, shard: int, decided: m.Decided) -> tuple[m.Hashes, tuple[Shard, ...]] | None:
         """A shard's next hashes and its files, if it is prepared and its sums are durable."""
-        prepared = self.of_try(m.Prepared, shard, decided.id)
-        if not (prepared and prepared.decided == decided.hash):
+        if not (prepared := self.prepared(shard, decided)):
             return None
         if shard and not self._shards[shard].uses:
             return prepared.hashes, ()

@@ -16,6 +16,7 @@ from samebits.fleet.messages import (
     OpenStep,
     Summed,
     TryId,
+    masters_of,
 )
 from samebits.optim import quanta
 from samebits.optim.state_shards import StateShard
@@ -86,6 +87,8 @@ class Steps:
             states = known.states if known.step == step else ()
             still_open = tuple(latest[each] for each in sorted(latest))
             self.commit = replace(self.commit, states=self.commit.states or states, open=still_open)
+            if known.step == step and not self.commit.held_out:
+                self.commit = replace(self.commit, held_out=known.held_out)
 
     def vouch(self, shards: Sequence[Hashes]) -> None:
         """Takes every owner's hashes of the committed step, if they add up to its digest."""
@@ -107,7 +110,9 @@ class Steps:
         self.decided = self.record = None
         self._open_after(chain[-1].step, chain, shards)
 
-    def settle(self, summed: Sequence[Summed], results: Sequence[LeafResult]) -> Conclusion:
+    def settle(
+        self, summed: Sequence[Summed], results: Sequence[LeafResult], is_scored: bool
+    ) -> Conclusion:
         """Decides the next step from its whole totals, or opens its second try."""
         current, *later = self.commit.open
         grounds = decisions.Grounds(current.id.step, current.attempt, summed, results)
@@ -116,10 +121,18 @@ class Steps:
             again = self._try(current.id.step, outcome, current.weights)
             self.commit = replace(self.commit, open=(again, *later))
         else:
-            self.decided = Decided(current.id, outcome.decision, hashes.of_value(outcome.decision))
+            hash = hashes.of_value(outcome.decision)
+            self.decided = Decided(current.id, outcome.decision, hash, is_scored)
             self.record = outcome.record
             self._decided_from = [_content(each) for each in summed]
         return decisions.conclusion(grounds, outcome)
+
+    def open_held_out(self, masters: tuple[bytes, ...], rows: tuple[int, ...]) -> TryId:
+        """The next step's held-out pass. It is named by what it reads, so any leader's is one."""
+        step = masters_of(self.commit.step + 1)
+        id = TryId(step, hashes.of_value((self._origin, step, masters, rows)))
+        self.commit = replace(self.commit, held_out=OpenStep(id, quanta.FIRST_TRY, masters, rows))
+        return id
 
     def require_same_sums(self, summed: Sequence[Summed]) -> None:
         """An heir adds a shard's total again, and must get what the decision was taken from."""
@@ -141,7 +154,8 @@ class Steps:
             first = quanta.first_try(self._spec, number)
             opened.append(next(same, None) or self._try(number, first, weights))
         states = tuple(hashes.of_state(each.digest) for each in shards)
-        self.commit = Commit(step, chain, states, tuple(opened))
+        held_out = self.commit.held_out if step == self.commit.step else None
+        self.commit = Commit(step, chain, states, tuple(opened), held_out)
         self.digest, self.is_vouched = digest_of(shards), True
 
     def _try(self, step: int, attempt: quanta.Try, weights: tuple[bytes, ...]) -> OpenStep:

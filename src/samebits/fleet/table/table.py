@@ -13,10 +13,12 @@ from samebits.fleet.table.hosts import FleetHost, HostView
 from samebits.fleet.table.leaves import Leaves, has_time
 from samebits.fleet.table.owners import Owners
 from samebits.fleet.table.saves import Saves, WholeSave
+from samebits.fleet.table.scores import Scoring
 from samebits.fleet.table.status import Status
 from samebits.fleet.table.steps import Steps, digest_of
 from samebits.optim import quanta
 from samebits.optim.state_shards import shards_of
+from samebits.results import held_out
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
 from samebits.store.checkpoints.shards import Shard
@@ -55,8 +57,9 @@ class FleetTable:
         now: float,
         has_checks: bool = False,
         part_by_part: bool = False,
+        scoring: Scoring | None = None,
     ) -> None:
-        self._leader = leader
+        self._leader, self._scoring = leader, scoring or Scoring()
         self.checks = Checks(leader, has_checks)
         self._spec, self._shards = spec, shards_of(spec)
         self._summed = [shard.number for shard in self._shards if shard.uses]
@@ -73,7 +76,7 @@ class FleetTable:
         self._roll_call_until = now + ROLL_CALL * patience if fleet < generation else None
         self._taken_over: Sequence[m.Ownership] = ()  # as the roll call found them
         self._parts: dict[str, tuple[m.Serial, object]] = {}  # of tables, and when each changed
-        self._whole: tuple[list[m.Hashes], tuple[Shard, ...]] | None = None
+        self._whole: tuple[list[m.Hashes], WholeStep] | None = None
         self._committing: list[m.Hashes] = []
         self._concluded = m.Serial()
         self._may_even_out = self.lacks_room = False
@@ -103,7 +106,9 @@ class FleetTable:
     @property
     def is_closing(self) -> bool:
         """Whether the next step needs no more passes."""
-        leaves = self._steps.next and self._leaves.tries.get(self._steps.next.id)
+        commit = self._steps.commit
+        last = commit.held_out if self._is_scored(self.step + 1) else self._steps.next
+        leaves = last and self._leaves.tries.get(last.id)
         return bool(leaves and len(leaves.results) == leaves.count)
 
     def set_members(self, hosts: Iterable[FleetHost], now: float) -> None:
@@ -154,11 +159,14 @@ class FleetTable:
                 self._advance_the_step(now)
         except SamebitsError as error:
             self.failure = error
-        if self._leaves.tries.keys() != {each.id for each in self._steps.commit.open}:
+        if self._leaves.tries.keys() != {each.id for each in self._steps.commit.passes}:
             self._note_leaves(now)
         last = self.until
         if self.step == 0 and quanta.measures(self._spec, 2):  # Step 1 then changes its quanta.
             last = min(last, 1)
+        if self._is_scored(self.step + 1):  # The held-out pass would wait behind later leaves.
+            last = min(last, self.step + 1)
+        self._order_the_passes()
         self._leaves.give_out(self._hosts.values(), last, now)
         self._leaves.give_spares(self._hosts.values(), last, now)
         work = self._status.work_by_host(self._saves.wanted())
@@ -186,12 +194,12 @@ class FleetTable:
 
     def take_whole_step(self, names: Sequence[str], now: float) -> WholeStep | None:
         """The next step, once. Its record has the rows and seconds of these hosts, in order."""
-        record, decided = self._steps.record, self._steps.decided
-        if self.failure or self._committing or not (self._whole and record and decided):
+        decided = self._steps.decided
+        if self.failure or self._committing or not (self._whole and decided):
             return None
         if not self.checks.allow_a_commit(self._hosts):
             return None
-        self._committing, files = self._whole
+        self._committing, (record, files) = self._whole
         rows, seconds = dict.fromkeys(names, 0), dict.fromkeys(names, 0.0)
         for name, result in self._leaves.tries[decided.id].results.values():
             rows[name] += self._spec.graph.leaf_rows
@@ -272,16 +280,30 @@ class FleetTable:
             self._may_even_out = False
 
     def _note_leaves(self, now: float) -> None:
-        ids = [each.id for each in self._steps.commit.open]
-        self._leaves.open({id: self._spec.leaves(id.step) for id in ids})
+        self._leaves.open({each.id: self._count(each) for each in self._steps.commit.passes})
         self._leaves.note(self._hosts.values(), now)
         for leaves in self._leaves.tries.values():
             leaves.added = -1
-            for shard in self._summed:
+            for shard in () if leaves.id.is_held_out else self._summed:
                 leaves.added &= self._status.added(shard, leaves.id)
         owners = enumerate(self._owners.of)
         if any(owner.donor or not self._status.has_state(shard) for shard, owner in owners):
             self._leaves.put_off(now)
+
+    def _is_scored(self, step: int) -> bool:
+        return self._scoring.is_due(self._spec, step)
+
+    def _count(self, step: m.OpenStep) -> int:
+        if step.id.is_held_out:
+            return len(held_out.leaves(self._spec.graph, step.rows))
+        return self._spec.leaves(step.id.step)
+
+    def _order_the_passes(self) -> None:
+        """A host without room for differences is ready for one pass only, and must know which."""
+        steps = self._steps
+        if steps.commit.held_out and steps.next:
+            lacking = list(self._leaves.tries[steps.next.id].lacking())
+            steps.commit = replace(steps.commit, goes_first=not lacking)
 
     def _advance_the_step(self, now: float) -> None:
         steps, self._whole = self._steps, None
@@ -297,19 +319,28 @@ class FleetTable:
             return
         id = steps.next.id
         summed = _all(self._status.of_try(m.Summed, shard, id) for shard in self._summed)
-        leaves = self._leaves.tries[id]
-        if not summed or len(leaves.results) < leaves.count:
+        if not (summed and (results := self._leaves.tries[id].all_results())):
             return
         if not steps.decided:
-            results = [leaves.results[leaf][1] for leaf in range(leaves.count)]
-            self.checks.add(steps.settle(summed, results))
+            self.checks.add(steps.settle(summed, results, self._is_scored(id.step)))
             self._concluded = self._next_serial()
             return
         steps.require_same_sums(summed)
+        record = self._scored(steps.decided) if steps.decided.is_scored else steps.record
         ready = _all(self._status.ready(shard, steps.decided) for shard in range(len(self._shards)))
-        if settled and ready and steps.commit.chain:
+        if settled and ready and record and steps.commit.chain:
             files = tuple(file for _, files in ready for file in files)
-            self._whole = [prepared for prepared, _ in ready], files
+            self._whole = [prepared for prepared, _ in ready], WholeStep(record, files)
+
+    def _scored(self, decided: m.Decided) -> StepRecord | None:
+        """Opens the held-out pass on the masters that owners have now, and awaits its leaves."""
+        steps, rows = self._steps, tuple(self._scoring.rows.values())
+        prepared = _all(self._status.prepared(x, decided) for x in range(len(self._shards)))
+        if not (prepared and steps.record):
+            return None
+        id = steps.open_held_out(tuple(each.masters for each in prepared), rows)
+        results = self._leaves.tries[id].all_results() if id in self._leaves.tries else None
+        return self._scoring.scored(self._spec, steps.record, results) if results else None
 
     def _publish(self) -> None:
         members = tuple(view.host.member for view in self._hosts.values())

@@ -1,4 +1,4 @@
-"""One rank's training programs, each made when it is first needed, and all in one arena."""
+"""One rank's programs, each made when it is first needed, and all in one arena."""
 
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
@@ -7,16 +7,19 @@ import numpy as np
 
 from samebits.arithmetic.floats import Array
 from samebits.arithmetic.tree import Span
+from samebits.calls.builder import UNCUT, Crossing
 from samebits.calls.group import Alone
+from samebits.data import Dataset
 from samebits.graph.graph import Graph
 from samebits.graph.padding import skippable
 from samebits.graph.shortening import Extent
 from samebits.layout.stages import Stage
-from samebits.results import metrics, worst_rows
+from samebits.results import held_out, metrics, worst_rows
 from samebits.runtime.padding import MOST_SHORTENED, Extents, shortest_covering
 from samebits.runtime.passes.scheduling import Slot
 from samebits.runtime.passes.spool_attention import ResultSpool
 from samebits.runtime.program import Program, private_arena
+from samebits.runtime.scoring import Scorer
 from samebits.runtime.weights import ReadCounts
 from samebits.spec import Spec
 from samebits.system import shared
@@ -65,6 +68,7 @@ class Programs:
         self._steals, self._clock, self._spool = steals, clock, spool
         self.arena = shared_arena if steals else private_arena(len(shared_arena))
         self.made: dict[tuple[int, int, int, Extent | None], Program] = {}
+        self._scorers: dict[tuple[int, int, Extent | None], Scorer] = {}
         self.share_computed: dict[Program, float] = {}  # of the products of whole rows
         # A pipeline stage can't check the other stages' weights, so it computes all padding.
         is_whole = stage.number == 0 and stage.segment.is_last
@@ -110,6 +114,36 @@ class Programs:
             return PassResult(leaves)
         worst = worst_rows.of_pass(leaves.lo * self._spec.graph.leaf_rows, *program.by_row())
         return PassResult(leaves, *program.loss(), metrics.of_pass(program.metrics()), worst)
+
+    def score(
+        self,
+        dataset: Dataset,
+        rows: Span,
+        copy: int,
+        wait: Callable[[str], None] | None = None,
+        crossing: Crossing = UNCUT,
+    ) -> list[metrics.Total]:
+        """The totals of some held-out rows, for `held_out.names`."""
+        batch, size = held_out.whole_leaves(dataset, rows, self._spec.graph.leaf_rows)
+        # With no gradients, nothing reads the padding even if it isn't finite.
+        scorer = self._scorer(copy, size, self.extent_of(batch, size))
+        return held_out.totals(scorer.run(batch, wait, crossing), rows)
+
+    def _scorer(self, copy: int, rows: int, extent: Extent | None) -> Scorer:
+        if extent and 2 * sum(bool(key[-1]) for key in self._scorers) >= self._most_shortened:
+            alike = (key[-1] for key in self._scorers if key[:-1] == (copy, rows))
+            extent = shortest_covering(extent, alike)
+        if (key := (copy, rows, extent)) not in self._scorers:
+            self._scorers[key] = Scorer(
+                self.graph_for(extent),
+                rows,
+                self._group,
+                self._copies[copy],
+                self.arena,
+                metrics=True,
+                segment=None if extent else self._stage.segment,
+            )
+        return self._scorers[key]
 
     def _make(self, copy: int, leaves: int, slot: int, extent: Extent | None) -> Program:
         spec, stage = self._spec, self._stage

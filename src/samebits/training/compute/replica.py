@@ -8,14 +8,11 @@ from samebits.calls.builder import UNCUT, Crossing
 from samebits.calls.gradients import Accumulator
 from samebits.calls.group import Alone
 from samebits.data import Dataset
-from samebits.graph.shortening import Extent
 from samebits.job import Job
 from samebits.job.step_rows import RowReader
 from samebits.layout.layout import Layout
 from samebits.results import held_out, metrics, worst_rows
-from samebits.runtime.padding import MOST_SHORTENED, shortest_covering
 from samebits.runtime.program import Program
-from samebits.runtime.scoring import Scorer
 from samebits.system.stopwatch import Stopwatch
 from samebits.tensor_parallel.shared_memory import SharedGroup
 from samebits.tensor_parallel.tcp import MeshGroup
@@ -50,7 +47,6 @@ class Replica:
         self.programs = Programs(
             job.spec, memory.stage, self.group, copies, arena, self._steals, self.clock
         )
-        self._scorers: dict[tuple[int, int, Extent | None], Scorer] = {}
 
     def start_stealing(self) -> None:
         """From now on this thread and the host's other ranks help each other while they wait."""
@@ -132,33 +128,10 @@ class Replica:
         parts: list[tuple[str, metrics.Total]] = []
         self._checks.work_on(None)
         for rows, crossing in passes:
-            batch, size = held_out.whole_leaves(dataset, rows, graph.leaf_rows)
-            # With no gradients, nothing reads the padding even if it isn't finite.
-            extent = self.programs.extent_of(batch, size)
-            scored = self._scorer(turn, size, extent).run(batch, wait, crossing)
+            totals = self.programs.score(dataset, rows, turn, wait, crossing)
             if counts:
-                parts += zip(held_out.names(graph), held_out.totals(scored, rows), strict=True)
+                parts += zip(held_out.names(graph), totals, strict=True)
         return Totals("the held-out loss", self._rank, named=named(parts))
-
-    def _scorer(self, turn: int, rows: int, extent: Extent | None) -> Scorer:
-        if extent and 2 * sum(bool(key[-1]) for key in self._scorers) >= MOST_SHORTENED:
-            alike = (key[-1] for key in self._scorers if key[:-1] == (turn, rows))
-            extent = shortest_covering(extent, alike)
-        if (turn, rows, extent) not in self._scorers:
-            self._scorers[turn, rows, extent] = self._new_scorer(turn, rows, extent)
-        return self._scorers[turn, rows, extent]
-
-    def _new_scorer(self, turn: int, rows: int, extent: Extent | None) -> Scorer:
-        graph, weights = self.programs.graph_for(extent), self._memory.copies[turn].weights
-        return Scorer(
-            graph,
-            rows,
-            self.group,
-            weights,
-            self.programs.arena,
-            metrics=True,
-            segment=None if extent else self._memory.stage.segment,
-        )
 
     def _waiter(self, step: int) -> Callable[[str], None]:
         """What a pass calls before it first reads a parameter."""

@@ -11,11 +11,13 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.chain_tracker import is_affordable, is_long
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.fleet.time_kept import FleetTimeKept
+from samebits.cluster.protocol.placement import Fleet
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.cluster.protocol.time_kept import RecentTimes
 from samebits.cluster.protocol.tracker import History, Tracker
 from samebits.errors import Damaged, SamebitsError
 from samebits.fleet.messages import Report, Serial
+from samebits.fleet.table.scores import Scoring
 from samebits.fleet.table.steps import UnvouchedState
 from samebits.fleet.table.table import FleetTable, WholeStep
 from samebits.optim import matrices, newton_schulz, optimizer
@@ -51,7 +53,7 @@ class FleetTracker(Tracker):
         context: Context,
         plan: GenerationPlan,
         history: History,
-        spec: Spec,
+        fleet: Fleet,
         is_broken: bool,
         part_by_part: bool,
     ) -> None:
@@ -60,7 +62,7 @@ class FleetTracker(Tracker):
         self._context = context
         self.time_kept = FleetTimeKept(history.times, history.recent_times or RecentTimes(), now)
         self.table = FleetTable(
-            spec,
+            fleet.spec,
             context.name,
             plan.generation,
             plan.fleet,
@@ -71,6 +73,7 @@ class FleetTracker(Tracker):
             now,
             has_checks=bool(cluster.spot_checks) and plan.layout.get("isa") != ORACLE,
             part_by_part=part_by_part,
+            scoring=Scoring(plan.evaluation, fleet.held_out_rows),
         )
         self.chain = plan.chain
         self.taken: WholeStep | None = None
@@ -82,7 +85,7 @@ class FleetTracker(Tracker):
         self.seconds_given: dict[str, float] = {}  # of passes that counted, in each host's stay
         self._saves: dict[int, _Save] = {}
         self._full_at = now
-        self._muon_flops = _muon_flops_a_value(spec)
+        self._muon_flops = _muon_flops_a_value(fleet.spec)
         self._was_ready = False
         self._reports: dict[str, Report] = {}
         self._able_at: dict[str, float] = {}  # when each host last seemed able to compute a leaf
