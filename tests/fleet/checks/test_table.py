@@ -1,5 +1,7 @@
 """What spot checks ask of the table: confirmed decisions, halts, judges and spare leaves."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
@@ -31,7 +33,7 @@ class CheckedHost(ToyHost):
 @pytest.fixture(autouse=True)
 def with_checks(monkeypatch):
     monkeypatch.setattr(simulation, "ToyHost", CheckedHost)
-    monkeypatch.setattr(simulation, "FleetTable", lambda *x: FleetTable(*x, has_checks=True))
+    monkeypatch.setattr(simulation, "FleetTable", partial(FleetTable, has_checks=True))
 
 
 def running(hosts=4):

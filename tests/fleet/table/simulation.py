@@ -13,8 +13,10 @@ from random import Random
 from msgspec import msgpack
 
 from samebits import Optimizer
+from samebits.config import Evaluation
 from samebits.fleet import messages as m
 from samebits.fleet.table.hosts import FleetHost
+from samebits.fleet.table.scores import Scoring
 from samebits.fleet.table.steps import digest_of
 from samebits.fleet.table.table import FleetTable
 from samebits.optim.state_shards import shards_of
@@ -25,6 +27,7 @@ from tests.training.harness import job_of, llama
 
 TICK, PATIENCE, WATCHDOG, SILENCE, COMMIT_SECONDS = 0.25, 15.0, 60.0, 3.0, 0.5
 LEAVES, LEAF_SECONDS, SAVE_EVERY = 12, 4.0, 5
+HELD_OUT_ROWS = {"eval": 9, "eval/few": 4}
 
 
 @cache
@@ -34,9 +37,13 @@ def toy_spec():
 
 
 class World:
-    """The first host leads. `loss` is the part of all messages that never arrives."""
+    """The first host leads. `loss` is the part of all messages that never arrives.
 
-    def __init__(self, hosts=4, seed=0, loss=0.0, spools=True):
+    With `score_every`, the job has held-out data.
+    """
+
+    def __init__(self, hosts=4, seed=0, loss=0.0, spools=True, score_every=0):
+        self.score_every, self.masters_of = score_every, toy_hosts.masters_of
         self.random, self.loss, self.spools = Random(seed), loss, spools
         self.now, self.leaves, self.shards = 0.0, LEAVES, shards_of(toy_spec())
         self.hashes_of, self.squares = toy_hosts.hashes_of, lambda shard: "1"
@@ -75,7 +82,10 @@ class World:
         self.generation += 1
         self.leader, self.committing = next(iter(self.hosts)), None
         where = self.leader, self.generation, 1, self.chain
-        self.table = FleetTable(toy_spec(), *where, 300, PATIENCE, WATCHDOG, self.now)
+        scoring = Scoring(Evaluation(self.score_every), HELD_OUT_ROWS) if self.score_every else None
+        self.table = FleetTable(
+            toy_spec(), *where, 300, PATIENCE, WATCHDOG, self.now, scoring=scoring
+        )
         self.heard = dict.fromkeys(self.heard, self.now)
 
     def reach(self, source, target):
@@ -177,12 +187,20 @@ class World:
         assert record.tokens == 3 * LEAVES and sum(record.rows) == LEAVES, "each leaf counts once"
         assert abs(record.loss - (LEAVES + 1) / 6) < 1e-6
         assert self.senders[record.step] <= set(self._authors()), "the log names every sender"
+        scores = record.eval_loss, record.metrics.get("eval/few/loss")
+        is_scored = self.score_every and record.step % self.score_every == 0
+        expected = (record.step + 4, record.step + 10.5) if is_scored else (None, None)
+        assert scores == expected, "each held-out leaf counts once, and read the committed masters"
+        assert not (is_scored and any(x[1].step > record.step for x in self.passes)), (
+            "no later leaf"
+        )
 
 
-def storm(seed, seconds=150):
+def storm(seed, seconds=150, score_every=0):
     """Random faults, and then calm, in which the job must go on."""
     random = Random(seed)
-    world = World(random.randint(2, 7), seed, random.choice([0, 0.1]), random.random() < 0.7)
+    hosts, loss, spools = random.randint(2, 7), random.choice([0, 0.1]), random.random() < 0.7
+    world = World(hosts, seed, loss, spools, score_every)
     while world.now < seconds:
         world.run(random.choice([0.25, 1, 3, 8, 20]))
         names = list(world.hosts)

@@ -9,7 +9,9 @@ from blake3 import blake3
 from msgspec.msgpack import encode
 
 from samebits.fleet import messages as m
+from samebits.results import metrics
 from samebits.store.checkpoints.shards import BlockRange, Shard
+from samebits.training.totals import named
 
 REBUILD_SECONDS, HANDOVER_SECONDS, UPDATE_SECONDS, SAVE_SECONDS = 6.0, 1.0, 1.0, 25.0
 STALL_SECONDS = 5.0
@@ -24,6 +26,10 @@ def hashes_of(shard, step):
 
     reads = (of("weights", step + later).digest(16) for later in (1, 2))
     return m.Hashes(of("state", step).digest(2048), tuple(reads))
+
+
+def masters_of(shard, step):
+    return blake3(repr((shard, "masters", step)).encode()).digest(16)
 
 
 def file_of(shard, step, generation, has_sums):
@@ -60,6 +66,20 @@ class ToyHost:
     def open(self):
         return {each.id for each in self.table.commit.open} if self.table.commit else set()
 
+    @property
+    def passes(self):
+        return {each.id: each for each in self.table.commit.passes} if self.table.commit else {}
+
+    @property
+    def ready(self):
+        """A host without a spool has no room for differences either."""
+        if self.world.now < self._has_weights_at:
+            return ()
+        steps, commit = [id.step for id in self.passes], self.table.commit
+        if commit and commit.held_out and not self.spools:
+            return (steps[-1 if commit.goes_first else 0],)
+        return tuple(steps)
+
     def on_table(self, table):
         if table.serial < self.table.serial:
             return
@@ -77,9 +97,10 @@ class ToyHost:
                 self.given_up.pop(shard, None)
         for claim in self.table.claims:
             begins = max([now, *(ends for ends, _ in self.leaves.values())])
-            self.leaves[claim.id, claim.leaf] = begins + self.leaf_seconds, {}
+            seconds = self.leaf_seconds / (3 if claim.id.is_held_out else 1)
+            self.leaves[claim.id, claim.leaf] = begins + seconds, {}
             self.world.passes.append((now, claim.id, claim.leaf, self.name))
-        self.leaves = {key: leaf for key, leaf in self.leaves.items() if key[0] in self.open}
+        self.leaves = {key: leaf for key, leaf in self.leaves.items() if key[0] in self.passes}
 
     def tick(self):
         if self.table.commit and self.table.roster:
@@ -96,7 +117,9 @@ class ToyHost:
             for fact in self._facts(shard, owned)
         }
         leaves = tuple(
-            m.Leaf(id, leaf, self._is_coming(got), self._result(leaf) if ends <= now else None)
+            m.Leaf(
+                id, leaf, self._is_coming(got), self._result_of(id, leaf) if ends <= now else None
+            )
             for (id, leaf), (ends, got) in self.leaves.items()
         )
         return m.Report(
@@ -105,12 +128,20 @@ class ToyHost:
             tuple(fact for at, fact in self._first_said.values() if at > table.heard),
             leaves,
             room=int(all(ends <= now for ends, _ in self.leaves.values())),
-            ready=tuple(id.step for id in self.open if now >= self._has_weights_at),
+            ready=self.ready,
             stalled=tuple(x for x, at in self.blocked_since.items() if now - at > STALL_SECONDS),
             moves=self.moves,
             roster=None if table.heard else table.roster,
             commit=None if table.heard else table.commit,
         )
+
+    def _result_of(self, id, leaf):
+        if id.is_held_out:
+            step, read = m.masters_of(id.step), self.passes[id].weights
+            is_right = read == tuple(masters_of(shard, step) for shard in range(len(read)))
+            total = metrics.of_rows(np.float32([is_right * (step + leaf)]), np.ones(1, int))
+            return m.LeafResult(0.0, 0, named([("loss", total)]), (), self.leaf_seconds / 3)
+        return self._result(leaf)
 
     def _result(self, leaf):
         return m.LeafResult(leaf + 1.0, 3, {}, (), self.leaf_seconds)
@@ -121,7 +152,8 @@ class ToyHost:
     def _deliver(self):
         world, blocked = self.world, set()
         for (id, leaf), (ends, got) in self.leaves.items():
-            for shard, owner in enumerate(self.table.roster.owners if ends <= world.now else ()):
+            has_frames = ends <= world.now and not id.is_held_out
+            for shard, owner in enumerate(self.table.roster.owners if has_frames else ()):
                 if got.get(shard) == owner.tenure or (shard in got and not self.spools):
                     continue
                 if not (peer := world.reach(self.name, owner.host)):
@@ -173,7 +205,9 @@ class ToyHost:
             step = decided.id.step
             self.world.store.add(file := file_of(shard, step, generation, has_sums=True))
             yield m.Stored(*about, decided.id, (file,), decided.hash)
-            yield m.Prepared(*about, decided.id, decided.hash, self.world.hashes_of(shard, step))
+            masters = self.world.masters_of(shard, step) if decided.is_scored else b""
+            hashes = self.world.hashes_of(shard, step)
+            yield m.Prepared(*about, decided.id, decided.hash, hashes, masters)
         for save in self.table.saves or ():
             if owned.saves.get(save.step, math.inf) <= self.world.now:
                 self.world.store.add(file := file_of(shard, save.step, generation, has_sums=False))
