@@ -46,7 +46,7 @@ def test_a_fleet_loses_less_to_a_preemption_but_its_replay_takes_the_other_step(
 
 
 def test_every_reason_is_given_and_the_named_leaf_is_the_least_that_pays(monkeypatch):
-    why = plan({"trace.first": 8}).now.why_no_fleet
+    why = plan({}, overrides={"trace.first": 8}).now.why_no_fleet
     assert all(words in why for words in ("train.gradients", "trace.first", "leaf_rows"))
     monkeypatch.setattr("samebits.fleet.choice.FLOPS_A_VALUE", 0)
     monkeypatch.setattr("samebits.fleet.choice.SLOW_LEAF_FLOPS", 2.5 * jobs.small_job().graph.flops)
