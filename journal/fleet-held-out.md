@@ -30,7 +30,17 @@ The 9B model's scorer needs 0.28 GB a rank and 0.34 GB for the group, in arenas 
 
 ## What a scored step costs
 
-COST
+`journal/experiments/held_out_cost.py` runs four hosts of one core: a Llama 384 wide with 8 layers, 12 rows of 1,024 tokens, `int8-full`, Muon, and every fifth step scored. Times are means of three steps, in one run each, on a machine that others were using. Calm steps drifted between 3.2 and 4.3 s from run to run, so compare within a row.
+
+| Seconds | Held-out batches | The scored step | The next two | A calm step | Cost, in calm steps |
+|---|--:|--:|--:|--:|--:|
+| the fleet's step, one copy | 2 | 5.36 | 4.71, 4.24 | 4.26 | 0.4 |
+| the fleet's step, two copies | 2 | 7.37 | 5.72, 4.91 | 4.23 | 1.3 |
+| the fleet's step, one copy | 8 | 7.92 | 3.98, 3.53 | 3.30 | 1.7 |
+| lockstep | 2 | 3.53 | 2.97, 2.72 | 2.34 | 0.9 |
+
+All four runs ended on one digest, and the three with two batches had one held-out loss. The first two rows differ by more than the design explains, and were not repeated. At the default of 8 batches every 100 steps, the third row is 1.7% of the time.
+This job's leaves are far too quick for the fleet's step, which a test's switch forced on it. Hence its slower calm steps. Where passes fill a step, as at 9B, expect a quarter to a third of a step for each held-out batch (worked out).
 
 ## Tests
 
