@@ -89,7 +89,7 @@ def test_held_out_losses_are_those_of_whole_rows():
     job = job_of(*chats(128), batch=4)
 
     def work(worker):
-        return worker.evaluate(job.data, 3), len(worker._replica._scorers)
+        return worker.evaluate(job.data, 3), len(worker._replica.programs._scorers)
 
     (scores, programs), _ = harness.on_workers(job, layout_of([2], tp=2, micro_batch=1), work)
     assert scores == Reference(job).evaluate(job.data, 3)
