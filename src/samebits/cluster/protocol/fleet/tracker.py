@@ -188,7 +188,7 @@ class FleetTracker(Tracker):
         if whole := self.table.take_whole_step(names, self._context.now):
             self._step_seconds.append(whole.record.seconds)
             self.stepped_at = self._context.now
-            for name, seconds in zip(names, whole.record.compute, strict=True):
+            for name, seconds in zip(names, whole.record.compute, strict=False):
                 if name in self.loaded:
                     self.seconds_given[name] = self.seconds_given.get(name, 0.0) + seconds
             self._on_whole(whole.record, None)
