@@ -275,7 +275,8 @@ class FleetTable:
         if self._may_even_out and not self.lacks_room:
             # A joiner's link is busy with its first weights, and an unsaved shard has two states.
             able = {x: n for x, n in started.items() if x in owning or self._hosts[x].report.ready}
-            unsaved = {shard for save in self._saves.wanted() for shard in save.missing}
+            earlier = (save for save in self._saves.wanted() if save.step < self.step)
+            unsaved = {shard for save in earlier for shard in save.missing}
             self._owners.even_out(able, lambda x: x not in unsaved and self._status.has_state(x))
             self._may_even_out = False
 
