@@ -54,7 +54,7 @@ def test_experts_that_get_no_token_in_some_steps_keep_the_bits(recipe):
 def test_muon_takes_each_experts_gate_up_and_down_by_itself():
     job = sparse_job("muon")
     trainer, seen = Reference(job), []
-    with patch.object(muon, "orthogonalize", lambda matrix: seen.append(matrix.shape)):
+    with patch.object(muon, "orthogonalize", lambda matrix, _: seen.append(matrix.shape)):
         trainer.step()
     assert (seen.count((40, 32)), seen.count((32, 40))) == (2 * 12 * 2, 2 * 12)
     infos = {info.name: info for info in job.graph.parameters}
