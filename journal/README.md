@@ -154,6 +154,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Stages on 64 real hosts](stages-on-64-hosts.md)
 - [An hour of the 2B job on a real spot fleet](an-hour-on-real-hosts.md)
 - [Continuing a published model with the delay](continuing-with-a-delay.md)
+- [The fleet's step on real hosts, and where its time goes](real-2b-fleet.md)
 - [Leading a fleet](fleet-leader.md)
 - [What `plan` and a start say about the fleet's step](planning-a-fleet.md)
 - [Checking 0.5.0 against the earlier releases](checking-0.5.0.md)

@@ -104,7 +104,7 @@ $NEW -m benchmarks.network.target solo $JOB > solo-$I.out
 $OLD $JOIN --run s3://runs/new --min-hosts 12 --until 1 > begin-$I.txt
 
 # 3. On all hosts, in the background, with one START: the Unix time 480 s from now. It ends 1,440 s after that.
-PYTHONPATH=$PWD/benchmarks/spot/switch $NEW -m benchmarks.spot.machine --index $I --start $START -- \
+$NEW -m benchmarks.spot.machine --index $I --start $START -- env PYTHONPATH=$PWD/benchmarks/timeline/hook:$PWD \
     $NEW $JOIN --run s3://runs/new --min-hosts 6 > new-$I.out 2>&1
 
 # 4. The same for 0.6.0, with a new START.
@@ -117,7 +117,7 @@ $NEW -m benchmarks.network.shares solo-*.out old-*.out
 $NEW -m benchmarks.network.shares solo-*.out new-*.out --against old-log.out
 ```
 
-- Leave out the `PYTHONPATH` once `IS_READY` is gone, and delete that folder and `--fleet-step`. A fleet's generation prints lines such as "9 hosts from 125.0 s in", and no table of stages.
+- The hook records what `python -m benchmarks.timeline` reads. [real-2b-fleet.md](real-2b-fleet.md) has the results. A fleet's generation prints lines such as "9 hosts from 125.0 s in", and no table of stages.
 - Line 2 took about 225 s when the real fleet last took a first step and saved it. Without it the specs differ, and so do the digests: the control run shared none with 0.6.0.
 - The first START was 310 s after the launch, which left one calm step. With 480 s there should be four. Lines 3 and 4 then take 32 minutes each, or about 160 core-hours together with the store.
 - A stall that lasts to the end of the run isn't in the share. Check that the report's seconds are near 1,440.

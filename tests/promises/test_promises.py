@@ -344,7 +344,7 @@ START = "Generation 1 from step 0: 4 ranks"
 STEP = "step {}/9  loss 1.0000  5 tokens/s  digest 00000000  saved 0".format
 BITS, SHOWN, LOST, ONE, RESUME, DAMAGE, ENDS, GENTLE, LIVE, FILES, TIMES, AIMS = check.PROMISES[:12]
 NAMED, COPY, SCRATCH, BLAME, BARRED, VOID, TRUTH, FALLBACK, ASIDE = check.PROMISES[12:21]
-BUILT, _, WRITTEN, BEGINS, ROWS, BACKUP, _, RESTORED = check.PROMISES[21:29]
+BUILT, _, _, WRITTEN, BEGINS, ROWS, BACKUP, _, RESTORED = check.PROMISES[21:30]
 OUTAGE = check.a_stores_outage_is_waited_out
 DOCTORS = [
     (show(START, STEP(1)), BITS, "client 4 has another digest for step 1"),
