@@ -520,3 +520,15 @@ The first four rows were measured on a busy Zen 4 machine. Their commands are mo
 `plan` took the hosts to be equal, though in the 9B job their speeds differed by a factor of two. That row predates its present simulation of stages, which gave 393 s for rows of 8,192, against 394 in the one step timed.
 It counted only about 60% of the bytes that were sent there. Its cost of a preemption has not been checked on a large job.
 
+
+## Release 0.6.0's spot fleet on one machine
+
+The figures below are from the benchmark as release 0.6.0 has it. That runs in real time, with a full save of 30 s and 10 s to send all the weights, and values a step by an undisturbed one on as many hosts.
+Each row adds up three runs of `--changes 2`, with `--seed` 1, 2 and 3, on an AMD EPYC. The model has 23M parameters and integer sums. Six changes are a small sample.
+
+| `--batch` | Calm step | Time kept | Each run |
+|--:|--:|--:|---|
+| 176 | 19 s | 88% | 91, 76, 94% |
+| 1056 | 90 s | 84% | 93, 82, 78% |
+
+Two or three of the lost points are hosts that idle after their notice. `status` sees those only with `cluster.notice`. `plan --preemptions 180` predicts 92% with these links.
