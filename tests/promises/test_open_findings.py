@@ -1,6 +1,7 @@
 """What the fleet's storms have found, each in its smallest form. None changes a result."""
 
 import gc
+import time
 import tracemalloc
 
 import pytest
@@ -10,6 +11,7 @@ from samebits.store.log.entries import Retired
 from tests.fleet.checks.test_wrong_hosts import disputed, fleet  # noqa: F401
 from tests.fleet.conftest import run  # noqa: F401
 from tests.fleet.host.test_outbox import Scene
+from tests.promises.bad import environment
 
 still_open = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -45,6 +47,25 @@ def test_a_machine_whose_sums_fail_their_check_again_is_barred(fleet):  # noqa: 
     fleet.wait(lambda: barred() or len({x.step for x in disputed(fleet)}) > 1, "a second error")
     fleet.takes_steps(3)
     assert barred() == [bad]
+
+
+def check_in_the_upload_first(_):
+    """The threads that add aren't the first to check a total, and only they have the bad core."""
+    from samebits.fleet.host.totals import Total
+
+    def summed(*arguments, real=Total.summed):
+        time.sleep(0.5)
+        return real(*arguments)
+
+    Total.summed = summed
+
+
+@pytest.mark.slow
+@still_open
+def test_it_is_barred_too_if_a_sound_core_notices(fleet, monkeypatch):  # noqa: F811
+    for each in environment(fleet.trap("late"), "check_in_the_upload_first", __name__):
+        monkeypatch.setenv(*each.split("=", 1))
+    test_a_machine_whose_sums_fail_their_check_again_is_barred(fleet)
 
 
 @pytest.mark.slow
