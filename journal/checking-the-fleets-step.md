@@ -13,7 +13,7 @@ The step was off until someone who wrote none of it had used it under faults. `p
 | Nothing that was shown is lost, and nothing uncommitted is shown | protocol.md | `nothing_shown_is_lost`, `only_what_is_committed_is_shown` |
 | Mismatched hosts are refused with a clear error, and hosts end with the documented codes | brief, README 5 | `hosts_end_as_documented` |
 | Each leaf counts once | invariant 1 | `every_row_is_computed_once`, and the digests |
-| The log names every host that may have had a part | invariant 3 | `the_log_names_every_author` |
+| The log names every host that may have had a part | invariant 3 | `the_log_names_every_author`, `the_log_names_whoever_knew_a_step_as_open` |
 | A fleet outlives no void, rewind or end | invariants 4 and 5 | `a_fleet_outlives_only_its_leader` |
 | A join, a notice, a loss or the leader's loss ends no other host's process | the table of faults | `a_change_of_hosts_ends_no_process_of_another`, by process ids |
 | One paused host or process, one cut link or two racks can't stop the job | the table of faults | the rounds `pause_one`, `cut_a_link` and `cut_racks` wait for new steps before they mend |
@@ -31,11 +31,15 @@ The step was off until someone who wrote none of it had used it under faults. `p
 | `config` has the amendments in force, and `vouch` clears no new evidence | commands.md | `the_config_has_every_amendment_that_has_begun`, `nobody_vouches_for_a_wrong_machine` |
 | An output in a bucket is whole, or lacks the file that readers look for | buckets.md | `test_cut_commands.py` |
 | No process keeps growing | weeks of training need it | `no_process_keeps_growing`, after the round `run_on` |
+| A recycled page changes no bit | fleet-cpu.md | `--with poisoned_pages` |
+| A difference that comes early, or a total in the store, is only a checked cache | protocol.md | `--with spoilt_differences`, and the round `spoil_totals` |
+| A changed working copy spoils no frame that counts | protocol.md | `test_flipped_weights.py` |
+| A hand-over may be cut short, and a slow owner stops nothing | the table of faults | the rounds `strike_between_pieces`, `slow_an_owner` and `join_past_a_sleeper` |
+| Held-out losses are the reference's | metrics.md | the first row |
 | `status` counts every second that a host was alive | protocol.md | only a bound: `kept_time_is_no_more_than_has_passed` |
 
 These are promised too, but a record of small jobs can't show them: that a change holds up no other host's passes, that only the lost
 hosts' shards move, that no rebuild begins again, that no step waits for a full save, and that other jobs are no slower.
-Jobs with held-out data don't take the step.
 
 ## What ran
 
@@ -160,10 +164,78 @@ A command that is killed at its first write to a bucket leaves an empty, hidden 
 | 62ba082d, MinIO's pools | Stricter. But no test reaches the branch for keys that may not list uploads. |
 | 391bc2de's leavers, and the planted bug that forgets a host early | Yes. |
 
+## The third check
+
+A third helper aimed at what was newest. The machine's load was 70 to 250, so these are no timings. All storms had `--with unhurried`, and all but seed 56 `poisoned_pages`:
+a host recycles arrays from 4 kB on and overwrites each as it is freed, so a late reader gets wrong bits at once, and not once in a month.
+`broad` has four matrices of 2M values. In seeds 51 and 52 they were 64 rows high, which is too few for tiles, and from seed 54 on 256.
+
+| Seed | Commit | Store | Job and rounds | Faults | Steps in fleets | Broken |
+|--:|---|---|---|--:|--:|---|
+| 51 | 296a3b5e | directory | broad, unequal hosts; the leader, notices, second faults | 12 | 62 | |
+| 52 | 296a3b5e | MinIO | broad, AdamW, lean hosts; the same, an amendment, a cloud's notice | 12 | 103 | |
+| 53 | 296a3b5e | directory | experts, int8-max, lean hosts; half the hosts, faults in rebuilds | 15 | 77 | |
+| 54 | 296a3b5e | ext4 | broad, int8-max; a power cut, faults in a commit and an apply | 13 | 49 | |
+| 55 | e52fb7d7 | directory | AdamW, lean hosts; spoilt differences, saved totals and disks | 23 | 105 | |
+| 56 | e52fb7d7 | directory | 16 s of updates a step; a slow owner, and then a loss | 6 | 21 | |
+| 57 | 0efdb62c | directory | broad, with passes that pause; joins, pauses, a cut link | 15 | 64 | |
+| 58 | a3edc833 | MinIO | broad; faults between a hand-over's pieces, joins past a sleeper, cut paths | 17 | 128 | |
+| 59 | a3edc833, with held-out passes | directory | lean hosts; the leader, second faults, an amendment | 16 | 55 | |
+| 60 | the same | directory | a wrong machine: 4 voids, of 5 wrong steps | 22 | 46 | finding 8 |
+| 61 | f3f40b60 | directory | broad, with rebuilds in place; half the hosts, all but one | 16 | 61 | |
+LATER
+No step or held-out loss differed from the reference, except the wrong machine's, which were voided.
+
+**Flips in a working copy.** A few values changed just before each of a leaf's 23 calls that read weights, in turn. The host was then killed before the leaf's last check, and without a report,
+since a report has every total dropped and would hide a hole. A check saw all 23, and no step changed.
+To see that this can fail, the weights that were read were taken out of the partial check. Calls 14 to 17 still passed, as a matrix's own frame follows them and has it hashed.
+Call 13 then committed wrong steps, so that is the one in the tests. The first choice, 14 and 17, would have tested nothing.
+
+**As a new user.** spot-fleet.md was followed with SmolLM2-135M on MinIO, with six steps of two rows of 2,048 tokens, `--ranks 1`, a local `--address` and a mock of AWS's notices.
+The leader got a notice and was killed within it, and a third host joined. Every command worked, and a signed replay of steps 5 and 6 was equal. TensorBoard's file had each loss once.
+`report --signers` refused nine changed or unsigned receipts and three wrong files of keys, each with its cause. It took two that had only been written differently.
+`vouch` succeeded before a fleet's start, and during the recheck of 300 steps. The leader was then killed, the fleet went on to the reference's bits, and `verify` passed.
+
+### Findings
+
+8. **A machine that adds wrongly is barred only if an erring thread is the first to check its total.** The test of adding runs once, in whichever thread noticed, and the increment's upload races the one that adds.
+   The machine was left out for 32 s and then 64 s, and never named. `test_open_findings.py` has it.
+
+Smaller things, all sent to their owners:
+
+- Only `plan` says that a job is on the fleet's step. A start and `status` don't.
+- The guide's `plan` picks TP 3 on hosts of 8 cores, and projects 16.8 s a step on 16 hosts, but 15.5 s on 15.
+- During a recheck, a job that has the right settings is told that `init --fleet` has them.
+- From the code: passes pause for an heir's rebuild as they do for an update, and every host is an heir.
+
+### Changed tests
+
+| Change | As strict as before? |
+|---|---|
+| The check follows `restore` | Yes. Only retired checkpoints that the entry adopts come back, and a resume must then use them. |
+| A wrong increment may fail a load | Yes. It gets the rule for any damaged checkpoint, only if its step is wrong, and no step may be lost by it. |
+| A join within a redo | Yes. One position replaces another. |
+| A machine for each guest in `run_on` | Yes for growth, which is all that it checks. The quarantine that stopped it is documented. |
+| Three machines in `test_lost_sector.py` | Yes. It compares every digest, for two more steps. |
+| An empty, hidden object in `test_cut_commands.py` | No: any number of them passed, after any request. Now one of the probe's name may be left, only by a fault at the first write. |
+| The same file cut only every third request of a download | No. It cuts each again. |
+| The wrong joiner's "grossly" | No. It now errs in both ways. |
+| `the_log_names_every_author` | No. Now each host writes down the steps that it saw open, and the log must name it in each. A record doctored by one step fails. |
+| Missed steps | No. Now the log must have that very host as gone. |
+| A time at the end of a step's line | Yes. Without it, such lines would go unchecked. |
+| `test_a_leaver_hands_over_every_shard` | Stricter on rebuilds, but nothing bounded later moves. Now no shard may move twice to even out loads. |
+| The first test of `test_passes.py` | Yes. |
+| 444666ba, which deletes kept leaves | Yes, by reading the storms' and `test_faults_in_passes.py`'s changes. Only assertions on kept leaves are gone, with an excuse. |
+
+`test_gateways.py` now reaches the branch for keys that may not list uploads.
+
+The new check of authors failed once in its first form, on a joiner that knew a step whose record didn't name it. A new leader logs an unsaved step again and may admit a host first, which the check hadn't allowed for.
+That record wasn't kept, so this cause is inferred. The check now holds a record against the hosts of its own and earlier leaders.
+
 ## Not tried
 
 - A kill by a cgroup's limit. The only cgroup to put a child in was the test machine's own supervisor's, and was left alone. `limit_memory` makes allocations fail instead, and other rounds kill single processes.
 - More than ten hosts, more than 1,500 steps, and shards of a real size.
-- A flip in a working copy in the midst of a leaf, since hosts hash only the weights that were read.
-- A `vouch` that succeeds under faults. Only its refusal was tried.
+- Flips in a working copy with TP or recomputation, and pages that the kernel takes back under a shortage of memory.
+- An owner's limit on incoming frames, other than as the storms met it. Nothing counted whether they did, or whether a slow owner's shards moved.
 - Cuts between hosts together with cuts to the bucket, since a bucket's hosts share one network namespace.
