@@ -6,8 +6,11 @@ import tracemalloc
 
 import pytest
 
+from samebits.config import Checkpoints
 from samebits.store import open_store
 from samebits.store.log.entries import Retired
+from tests.cluster.protocol.fleet.scenes import go_on, training
+from tests.cluster.simulation.world import Host
 from tests.fleet.checks.test_wrong_hosts import disputed, fleet  # noqa: F401
 from tests.fleet.conftest import run  # noqa: F401
 from tests.fleet.host.test_outbox import Scene
@@ -61,11 +64,18 @@ def check_in_the_upload_first(_):
 
 
 @pytest.mark.slow
-@still_open
 def test_it_is_barred_too_if_a_sound_core_notices(fleet, monkeypatch):  # noqa: F811
     for each in environment(fleet.trap("late"), "check_in_the_upload_first", __name__):
         monkeypatch.setenv(*each.split("=", 1))
     test_a_machine_whose_sums_fail_their_check_again_is_barred(fleet)
+
+
+@still_open
+def test_a_joiner_gets_shards_though_every_step_is_saved_in_full():
+    world = training(3, checkpoint=Checkpoints(every=1))
+    joiner = Host(world, joining=True)
+    go_on(world, 10)
+    assert joiner.ranks.toy.owned
 
 
 @pytest.mark.slow
