@@ -166,7 +166,7 @@ A command that is killed at its first write to a bucket leaves an empty, hidden 
 
 ## The third check
 
-A third helper aimed at what was newest. The machine's load was 70 to 250, so these are no timings. All storms had `--with unhurried`, and all but seed 56 `poisoned_pages`:
+AdamW with the delay was allowed during these storms, and is refused again. A third helper aimed at what was newest. The machine's load was 70 to 250, so these are no timings. All storms had `--with unhurried`, and all but seed 56 `poisoned_pages`:
 a host recycles arrays from 4 kB on and overwrites each as it is freed, so a late reader gets wrong bits at once, and not once in a month.
 `broad` has four matrices of 2M values. In seeds 51 and 52 they were 64 rows high, which is too few for tiles, and from seed 54 on 256.
 
@@ -183,7 +183,12 @@ a host recycles arrays from 4 kB on and overwrites each as it is freed, so a lat
 | 59 | a3edc833, with held-out passes | directory | lean hosts; the leader, second faults, an amendment | 16 | 55 | |
 | 60 | the same | directory | a wrong machine: 4 voids, of 5 wrong steps | 22 | 46 | finding 8 |
 | 61 | f3f40b60 | directory | broad, with rebuilds in place; half the hosts, all but one | 16 | 61 | |
-LATER
+| 62 | c973843d, with held-out passes | ext4 | broad, unequal hosts; a full save every step | 2 | 25 | finding 9 |
+| 63 | the same | directory | LoRA, AdamW, lean hosts; spoilt totals, disks and frozen weights, racks | 32 | 56 | one round found no file to damage |
+| 64 | the same | MinIO | experts; three clouds' notices, an amendment, a rewind | 18 | 119 | |
+| 65 | 03bd9bdb | ext4 | broad; the leader, a power cut, half by notice and by kills | 14 | 40 | |
+| 60 | 03bd9bdb | directory | a wrong machine again: 6 voids, of 10 wrong steps | 22 | 45 | gave up, see finding 8 |
+
 No step or held-out loss differed from the reference, except the wrong machine's, which were voided.
 
 **Flips in a working copy.** A few values changed just before each of a leaf's 23 calls that read weights, in turn. The host was then killed before the leaf's last check, and without a report,
@@ -199,9 +204,12 @@ The leader got a notice and was killed within it, and a third host joined. Every
 ### Findings
 
 8. **A machine that adds wrongly is barred only if an erring thread is the first to check its total.** The test of adding runs once, in whichever thread noticed, and the increment's upload races the one that adds.
-   The machine was left out for 32 s and then 64 s, and never named. `test_open_findings.py` has it.
+   The machine was left out for 32 s and then 64 s, and never named. Fixed: each core is tested. In the repeat it was barred at its first wrong total, and the other host trained on.
+   That storm still gave up, since its moment `pair` waits for two machines to end undecided, and asks for `status`'s page only then. The round must learn the new outcome.
+9. **A joiner got no shard while every step had a full save.** Loads were evened out only just after a commit, and never by an unsaved shard.
+   The storm gave up waiting for its leaver to hand over a large one, and the simulator showed this cause. The storm was not repeated on a fix.
 
-Smaller things, all sent to their owners:
+Smaller things. The first two have been addressed since:
 
 - Only `plan` says that a job is on the fleet's step. A start and `status` don't.
 - The guide's `plan` picks TP 3 on hosts of 8 cores, and projects 16.8 s a step on 16 hosts, but 15.5 s on 15.
