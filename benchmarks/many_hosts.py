@@ -148,7 +148,9 @@ def _sizes(pid: int) -> tuple[int, int, int]:
 
 
 @click.command(help=__doc__)
-@click.option("--config", type=options.CONFIG, default=Path(__file__).parent / "targets/many_hosts.toml")
+@click.option(
+    "--config", type=options.CONFIG, default=Path(__file__).parent / "targets/many_hosts.toml"
+)
 @click.option("--hosts", default=16)
 @click.option("--rows", type=int, help="Two for each host, unless it is given.")
 @click.option("--slower", default=1.0, help="Than real clocks.")

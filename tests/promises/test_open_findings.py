@@ -16,8 +16,6 @@ from tests.fleet.conftest import run  # noqa: F401
 from tests.fleet.host.test_outbox import Scene
 from tests.promises.bad import environment
 
-still_open = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-
 
 def test_an_outbox_keeps_nothing_of_committed_steps():
     def take_steps(steps):
@@ -70,7 +68,6 @@ def test_it_is_barred_too_if_a_sound_core_notices(fleet, monkeypatch):  # noqa: 
     test_a_machine_whose_sums_fail_their_check_again_is_barred(fleet)
 
 
-@still_open
 def test_a_joiner_gets_shards_though_every_step_is_saved_in_full():
     world = training(3, checkpoint=Checkpoints(every=1))
     joiner = Host(world, joining=True)
