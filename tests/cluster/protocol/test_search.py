@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from samebits.cluster.protocol import rulings
 from samebits.cluster.protocol import search as rules
 from samebits.cluster.protocol.colocation import machines_of
 from samebits.cluster.protocol.plans import Peer
@@ -80,7 +81,7 @@ def recheck_nothing(patch):
 
 
 def trust_any_redo(patch):
-    patch(rules, "_is_confirmed", lambda state, redo: True)
+    patch(rulings, "_is_confirmed", lambda state, redo: True)
 
 
 @pytest.mark.slow
