@@ -10,6 +10,11 @@ One machine holds only three such hosts, and the job needs twenty.
 2. What share of their solo rates do the hosts deliver, and what does the loss of half cost?
 3. Does a step that met a fault get the same digest in another layout?
 
+## The smallest run that answers them
+
+The lines below cost over 1,000 core-hours, and about 550 can be spent. Nearly all of that is leaves, at 0.7 core-hours each, so the run has 72 rows a step in place of 128.
+It begins on 32 hosts, since most hosts idle through the first two steps. The other 32 join for step 4.
+
 ## The start
 
 A leaf takes L seconds. That is 305 to 313 on Zen 4 (measured), and may be about half of it on Zen 5.
