@@ -8,7 +8,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from functools import cache, cached_property
 
-from tests.promises import amendments, caches, fed_rows, members, restores, voids
+from tests.promises import amendments, caches, fed_rows, interim, members, restores, voids
 
 parse = cache(json.loads)
 BITS = ("digest", "loss", "grad_norm", "tokens", "skipped", "lr", "tokens_seen")
@@ -280,7 +280,7 @@ def resumes_use_the_last_sound_checkpoint(history):
     last = max((until["step"] for until in history.of["until"]), default=0)
     pinned |= {after for after, _ in amendments.in_force(history) if after <= last}
     pruned = {fault["step"] for fault in history.faults("prune")}
-    interim, chained, spares = set(), False, set()
+    uncounted, chained, spares = set(), False, set()
     damaged = dict(history.damaged)
     for name, chain in parts(history).items():
         for part in filter(history.damaged.__contains__, map(identity, chain)):
@@ -297,9 +297,9 @@ def resumes_use_the_last_sound_checkpoint(history):
                 kept = [*(c for c in kept if c not in later), new, *later]
                 chained |= new[2]
                 if entry["checkpoint"].get("interim"):
-                    interim.add(new)
-                    if not chained:
-                        yield f"{where} calls {new} interim, but no increment came before it"
+                    uncounted.add(new)
+                    if not (chained or interim.has_a_cause(history, entry)):
+                        yield f"{where} calls {new} interim, with no increment or other cause"
             case "rewound":
                 kept = [checkpoint for checkpoint in kept if checkpoint[1] <= entry["step"]]
                 spares = {checkpoint for checkpoint in spares if checkpoint[1] <= entry["step"]}
@@ -321,7 +321,7 @@ def resumes_use_the_last_sound_checkpoint(history):
             case "retired":
                 gone = {identity(checkpoint) for checkpoint in entry["checkpoints"]}
                 full = [checkpoint for checkpoint in kept if not checkpoint[2]]
-                needed = set([c for c in full if c not in interim][-history.job["keep"] :])
+                needed = set([c for c in full if c not in uncounted][-history.job["keep"] :])
                 needed |= set(kept[kept.index(full[-1]) if full else 0 :])
                 kept = [checkpoint for checkpoint in kept if checkpoint not in gone]
                 spares |= gone

@@ -1,0 +1,60 @@
+"""protocol.md: why a job makes an interim save. No other may escape `checkpoint.keep` that way."""
+
+import tomllib
+
+LONG_PASS = 5.0  # seconds
+UNSAVED_GENERATIONS = 3
+LAST_STEPS = 2  # that ranks may take once they have been told to stop
+
+
+def has_a_cause(history, entry):
+    """Whether the record shows why that save is interim, in a job that has no chain to shorten."""
+    save, before = entry["checkpoint"], history.entries[: entry["index"]]
+    start = [each for each in before if each["type"] == "generation"][-1]
+    periods = [history.job["keep_every"]]
+    if not history.logged("amended"):
+        periods.append(start.get("settings", {}).get("checkpoint.every"))
+    if any(period and save["step"] % period == 0 for period in periods):
+        return False  # The user asked for it.
+    return (
+        precedes_a_long_pass(history, start, entry)
+        or redoes_unsaved_steps(before)
+        or rescues_a_stop(history, start, entry)
+    )
+
+
+def precedes_a_long_pass(history, start, entry):
+    """A generation that has just begun can have timed no long pass or step."""
+    every = tomllib.loads(history.job["config"]).get("eval", {}).get("every")
+    seconds = history.ledger.not_after(entry["index"]) - history.ledger.not_before(start["index"])
+    return bool(every) and (entry["checkpoint"]["step"] + 1) % every == 0 and seconds > LONG_PASS
+
+
+def redoes_unsaved_steps(entries):
+    """Whether the last save is still behind the steps that several generations in a row lost."""
+    highest = lost = saved = 0
+    for entry in entries:
+        match entry["type"]:
+            case "steps":
+                highest = max(highest, entry["records"][-1]["step"])
+            case "saved":
+                saved = entry["checkpoint"]["step"]
+            case "generation":
+                saved = (entry["checkpoint"] or {"step": 0})["step"]
+                setbacks = entry.get("setbacks", {})
+                if max(setbacks.get("unsaved", 0), setbacks.get("lost", 0)) >= UNSAVED_GENERATIONS:
+                    lost = highest
+    return saved < lost
+
+
+def rescues_a_stop(history, start, entry):
+    """Whether a leaver was waiting, and the generation ended about there."""
+    steps = [each for each in history.logged("steps") if each["generation"] == start["number"]]
+    if steps[-1]["records"][-1]["step"] > entry["checkpoint"]["step"] + LAST_STEPS:
+        return False
+    began = history.ledger.not_before(start["index"])
+    gone = {end["client"] for end in history.of["exit"] if end["at"] < began}
+    return any(
+        fault["at"] < history.ledger.not_after(entry["index"]) and fault["client"] not in gone
+        for fault in history.faults("SIGTERM", "SIGINT", "notice")
+    )
