@@ -119,6 +119,11 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         return self.rows(step).size // self.train.leaf_rows
 
     @property
+    def open_steps(self) -> int:
+        """How many steps' weights a committed state decides, so that their passes can run."""
+        return 1 + self.train.delay
+
+    @property
     def ramp_leaves(self) -> set[int]:
         """Every count of leaves that the ramp has."""
         return {self.leaves(step) for step, _ in self.train.ramp}

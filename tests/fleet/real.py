@@ -13,6 +13,7 @@ DELAYED = (
     "train.batch=6",
     "checkpoint.sums=true",
 )
+UNDELAYED = ("train.delay=0", "optimizer.kind=adamw")  # after those
 
 
 class FleetRun(Run):

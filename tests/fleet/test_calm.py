@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.fleet.real import UNDELAYED
+
 pytestmark = pytest.mark.slow
 
 JOBS = {
@@ -15,6 +17,9 @@ JOBS = {
     ),
     "lora": ("lora.rank=2",),
     "skipped": ("train.skip=[3, 4, 7]",),
+    "AdamW": (*UNDELAYED, "optimizer.clip=0.1", "train.skip=[1, 4]", "train.precision=int8"),
+    "SGD with LoRA": (*UNDELAYED, "optimizer.kind=sgd", "lora.rank=2"),
+    "Muon with no delay": ("train.delay=0", "model.tied=true"),
 }
 SHAPES = {
     "two copies": (1, {"copies": 2}),
@@ -41,8 +46,9 @@ def test_each_shape_of_host(run, shape):
     assert run.fleets == [1]
 
 
-def test_steps_that_are_not_finite_are_skipped(run):
-    run.overrides += ("optimizer.lr=1e30", "train.non_finite=skip")
+@pytest.mark.parametrize("recipe", [(), UNDELAYED], ids=["delayed", "undelayed"])
+def test_steps_that_are_not_finite_are_skipped(run, recipe):
+    run.overrides += (*recipe, "optimizer.lr=1e30", "train.non_finite=skip")
     run.train_until(6)
     run.check()
     assert run.fleets == [1] and run.records[-1].skipped

@@ -7,14 +7,15 @@ import pytest
 from samebits.job import load
 from samebits.optim.state_shards import shards_of
 from tests.cluster.real import CONFIG, kill
-from tests.fleet.real import process_of, processes_of, signal_all
+from tests.fleet.real import UNDELAYED, process_of, processes_of, signal_all
 
 pytestmark = pytest.mark.slow
 
 
-@pytest.fixture(params=[1, 2], ids=["one copy", "two copies"])
+@pytest.fixture(params=["one copy", "two copies", "no delay"])
 def copies(request, run):
-    run.shape(copies=request.param)
+    run.shape(copies=1 + (request.param == "two copies"))
+    run.overrides += UNDELAYED * (request.param == "no delay")
 
 
 def outlives(run, survivors, before, hosts=None):

@@ -50,8 +50,8 @@ def test_settings_that_it_cannot_follow(tiny_jobs, settings):
     assert not serves(**settings)
 
 
-def test_it_needs_the_delay_and_may_have_held_out_data(tiny_jobs):
-    assert not serves(a_job(delay=0))
+def test_it_needs_integer_sums_and_may_have_held_out_data(tiny_jobs):
+    assert serves(a_job(delay=0))
     assert not serves(a_job(delay=0, gradients="fp32"))
     job = a_job()
     job.held_out = job.data

@@ -9,7 +9,7 @@ from samebits import job as jobs
 from samebits.reference.trainer import Reference
 from samebits.training.loop import StepPart, take_steps
 from tests.cluster.real import CONFIG
-from tests.fleet.real import processes_of, signal_all
+from tests.fleet.real import UNDELAYED, processes_of, signal_all
 from tests.fleet.test_calm import JOBS, SHAPES
 
 pytestmark = pytest.mark.slow
@@ -70,9 +70,14 @@ def test_each_shape_of_host_scores_the_first_and_last_step(run, shape):
 
 
 @pytest.mark.parametrize("change", ["loss", "leader", "join"])
-@pytest.mark.parametrize("shape", [{"copies": 2}, {"copies": 1}, NO_ROOM], ids=["2", "1", "tight"])
-def test_a_change_in_the_middle_of_a_pass(run, shape, change):
+@pytest.mark.parametrize(
+    ("shape", "recipe"),
+    [({"copies": 2}, ()), ({"copies": 1}, ()), (NO_ROOM, ()), (NO_ROOM, UNDELAYED)],
+    ids=["2", "1", "tight", "tight with no delay"],
+)
+def test_a_change_in_the_middle_of_a_pass(run, shape, recipe, change):
     run.shape(**shape)
+    run.overrides += recipe
     hosts = run.begin(3)
     struck = [] if change == "join" else [hosts.pop(0 if change == "leader" else 1)]
     before = processes_of(*hosts)

@@ -8,17 +8,17 @@ import pytest
 
 import samebits
 from tests.cluster.real import kill
-from tests.fleet.real import processes_of, signal_all
+from tests.fleet.real import UNDELAYED, processes_of, signal_all
 
 FAULTS = "join", "kill", "notice", "pause", "kill a process", "flip frame"
 FEWEST, MOST, ROUNDS = 3, 5, 14
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", range(3))
-def test_every_step_has_the_references_digest(run, seed):
+@pytest.mark.parametrize(("seed", "recipe"), [(0, ()), (1, ()), (2, ()), (4, UNDELAYED)])
+def test_every_step_has_the_references_digest(run, seed, recipe):
     random = Random(seed)
-    run.overrides += ("model.tied=true", "train.precision=int8")
+    run.overrides += (*recipe, "model.tied=true", "train.precision=int8")
     run.shape(copies=1 + seed % 2, spool_bytes=random.choice([20_000, 1 << 20]))
     hosts = run.begin(FEWEST + 1)
     for _ in range(ROUNDS):

@@ -54,6 +54,7 @@ def keep(record, path):
 @click.option("--feed", "kind", flag_value="feed", help="A run that learns from its own samples.")
 @click.option("--hardships", "kind", flag_value="hardships", help="A fleet's hard cases.")
 @click.option("--fleet", is_flag=True, help="The hosts take the fleet's step.")
+@click.option("--no-delay", is_flag=True, help="The job takes AdamW, with no delay.")
 @click.option("--upgrade-from", type=Path, help="A folder with the release that begins the run.")
 @click.option("--with", "conditions", multiple=True, type=click.Choice(CONDITIONS))
 @click.option("--round", "rounds", multiple=True, help="A round to play before the random ones.")
@@ -68,6 +69,7 @@ def main(seed, minutes, stores, large, kind, sums, fleet, upgrade_from, **more):
         with tempfile.TemporaryDirectory() as folder:
             make = Upgrading if upgrade_from else KINDS.get(kind, Fleet)
             make = on_the_fleets_step(make) if fleet else make
+            make = type(make.__name__, (make,), {"has_delay": not more["no_delay"]})
             storm = make(Path(folder), seed + index, store, timeout, large)
             storm.conditions, storm.release = conditions, upgrade_from
             storm.settings |= {} if sums is None else {"checkpoint.sums": sums}

@@ -220,7 +220,7 @@ def write_hybrid(folder):
     transformers.Qwen3NextForCausalLM(config).save_pretrained(folder)
 
 
-def write_job(folder, name, random, takes_fleet_step=False):
+def write_job(folder, name, random, takes_fleet_step=False, has_delay=True):
     """The path of a config for the job `name`."""
     numbers = np.random.default_rng(random.getrandbits(32))
     width = 97 if name == "padded" else 17
@@ -237,5 +237,8 @@ def write_job(folder, name, random, takes_fleet_step=False):
         recipes = [each for each in RECIPES.get(name, EITHER) if "delay" in each[1]] or EITHER[1::2]
     precision, more = random.choice(recipes)
     common = COMMON.format(batch=batch, seed=seed, precision=precision, more=more)
-    (folder / "job.toml").write_text(text + common)
+    text += common
+    if not has_delay:
+        text = text.replace("delay = 1\n", "").replace('"muon"', '"adamw"')
+    (folder / "job.toml").write_text(text)
     return folder / "job.toml"

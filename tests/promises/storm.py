@@ -69,6 +69,7 @@ class Storm(Recorder):
     mismatches = tuple(MISMATCHES)
     conditions = ()
     parts, takes_fleet_step = tuple(PARTS), False
+    has_delay = True  # if its recipe has one
     script = None  # that makes the job in Python
 
     def __init__(self, folder, seed, store, timeout, large=None):
@@ -76,7 +77,7 @@ class Storm(Recorder):
         self.folder, self.store, self.timeout, self.large = folder, store, timeout, large
         self.random, self._choice = random.Random(seed), random.Random(seed).choice
         job = large or list(JOBS)[seed % len(JOBS)]
-        self.config = write_job(folder, job, self.random, self.takes_fleet_step)
+        self.config = write_job(folder, job, self.random, self.takes_fleet_step, self.has_delay)
         # After a rewind a calm may have to redo that many steps, and on slow links each takes 1 s.
         keep_every = KEEP_EVERY // 5 if large in (*LINKS, "uneven") else KEEP_EVERY
         self.settings = {"cluster.timeout": timeout, "checkpoint.keep_every": keep_every}

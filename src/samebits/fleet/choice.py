@@ -69,9 +69,7 @@ def _obstacles(
     if len(hosts) < FEWEST_HOSTS:
         yield "it has only one host"
     if not spec.graph.integer_sums:
-        yield 'it lacks train.gradients = "integer" and train.delay = 1'
-    elif not spec.train.delay:
-        yield "it lacks train.delay = 1"
+        yield 'it lacks train.gradients = "integer"'
     elif not settings.checkpoint.saves_sums:
         yield "it lacks checkpoint.sums = true"
     elif not (spec.uncapped_sums or is_saved):

@@ -11,7 +11,7 @@ from samebits.errors import NoMemory
 from samebits.fleet.compute.memory import RING_BYTES, scratch_values
 from samebits.fleet.compute.replicas import MOST_WAITING_BYTES
 from samebits.fleet.host.fetches import WINDOW_BYTES
-from samebits.fleet.host.memory import CODED_TOTALS, PLAIN_TOTALS
+from samebits.fleet.host.memory import CODED_TOTALS, PLAIN_TOTAL
 from samebits.fleet.shape import MOST_DISK_BYTES, Shape
 from samebits.layout.layout import HostShape, Layout
 from samebits.optim import matrices, newton_schulz, optimizer
@@ -26,7 +26,6 @@ from samebits.spec import Spec
 from samebits.transport.intake import INTAKE_BYTES
 
 SURVIVING = 0.5  # of the fleet, whose hosts must still have room for all shards
-OPEN_STEPS = 2
 STATES = 2  # of each shard: the committed one, and the next. A full save's can wait on a disk.
 # For each value of the largest shard, in a rebuild: the directions, the gradient and coded sums.
 PREPARING_BYTES = 2 + 4 + 3
@@ -88,12 +87,13 @@ def _by_speed(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) -> 
     def shape_of(tp: int, replicas: int) -> Shape:
         flops = graph.flops * graph.leaf_rows / tp / max(1, len(graph.uses))
         useful = min(host.cores // (tp * replicas), int(flops / FLOPS_A_THREAD))
-        return Shape(tp, replicas, wishes.threads or max(1, useful), isa=wishes.isa)
+        threads = wishes.threads or max(1, useful)
+        return Shape(tp, replicas, threads, copies=spec.open_steps, isa=wishes.isa)
 
     def speed(shape: Shape) -> float:
         return min(shape.ranks, host.cores) * math.pow(shape.threads, THREAD_SCALING)
 
-    with_a_leaf = math.ceil(OPEN_STEPS * graph.leaves / hosts)
+    with_a_leaf = math.ceil(spec.open_steps * graph.leaves / hosts)
     wished = [tp for tp in degrees if tp == wishes.tp] or degrees
     shapes = [
         shape_of(tp, replicas)
@@ -186,7 +186,7 @@ class _Sizes:
 
         self._all_values = sum(shard.size for shard in shards_of(spec))
         self._least_of_all = STATES * checkpoint_bytes(spec) + CODED_TOTALS * values
-        self.owner_of_all = self._least_of_all + PLAIN_TOTALS * values
+        self.owner_of_all = self._least_of_all + spec.open_steps * PLAIN_TOTAL * values
         self.owner = int(owned(hosts) * self.owner_of_all)
         of_survivors = owned(math.ceil(SURVIVING * hosts))
         self.owner_of_survivors = int(of_survivors * self.owner_of_all)
@@ -199,8 +199,8 @@ class _Sizes:
         shapes = {matrix.shape for info in hidden for matrix in matrices.matrices_of(graph, info)}
         self._muon = 2 * max(map(newton_schulz.scratch_elements, shapes), default=0)
         self.least_spool = max(int(LEAST_FRAMES * CODED_BYTES * self._largest), 1 << 26)
-        # For a lone host's frames of both open steps. A run's first ones are several times larger.
-        self.spool = max(OPEN_STEPS * graph.leaves * 4 * values, self.least_spool)
+        # For a lone host's frames of all open steps. A run's first ones are several times larger.
+        self.spool = max(spec.open_steps * graph.leaves * 4 * values, self.least_spool)
 
     def capacity(self, nbytes: int) -> int | None:
         """The values that an owner can hold in so many bytes, unless that is all of them."""

@@ -183,10 +183,10 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
 
 
 class Hashes(Struct, frozen=True, array_like=True):
-    """A shard's part of a step's digest, and hashes of what each of the next two steps reads."""
+    """A shard's part of a step's digest, and hashes of what each of the open steps reads."""
 
     digest: bytes
-    weights: tuple[bytes, bytes]
+    weights: tuple[bytes, ...]
 
 
 class _OfShard(Struct, frozen=True, array_like=True, tag=True):

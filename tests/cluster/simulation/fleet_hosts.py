@@ -26,9 +26,9 @@ TICK, LEAVES = 0.05, 4
 
 
 @cache
-def toy_spec():
-    train = {"steps": 10**6, "batch": LEAVES, "leaf_rows": 1, "gradients": "integer", "delay": 1}
-    return job_of(*llama(), Optimizer(kind="muon"), **train).spec
+def toy_spec(delay=1):
+    train = {"steps": 10**6, "batch": LEAVES, "leaf_rows": 1, "gradients": "integer"}
+    return job_of(*llama(), Optimizer(kind="muon"), delay=delay, **train).spec
 
 
 @cache
@@ -41,8 +41,9 @@ def blocks_in(shard, blocks):
 
 
 @cache
-def hashes_of(shard, step, blocks):
-    reads = (blake3(repr((shard, step + later)).encode()).digest(16) for later in (1, 2))
+def hashes_of(shard, step, blocks, open_steps):
+    steps = range(step + 1, step + 1 + open_steps)
+    reads = (blake3(repr((shard, each)).encode()).digest(16) for each in steps)
     return m.Hashes(partial_digest(dict(blocks)), tuple(reads))
 
 
@@ -258,13 +259,14 @@ class OwningHost(ToyHost):
         if owned.step is None:
             return
         state = tuple(owned.states[owned.step].items())
-        yield m.Settled(*about, owned.step, hashes_of(shard, owned.step, state))
+        open_steps = self.world.world.fleet_planner.spec().open_steps
+        yield m.Settled(*about, owned.step, hashes_of(shard, owned.step, state, open_steps))
         for id in owned.totals:
             if self._is_whole(owned, id):
                 yield m.Summed(*about, id, self.world.world.squares(id.step), 1.0, 0.5, TERM_FLAGS)
         if decided := owned.prepared:
             step = decided.id.step
-            hashes = hashes_of(shard, step, tuple(owned.next.items()))
+            hashes = hashes_of(shard, step, tuple(owned.next.items()), open_steps)
             yield m.Prepared(*about, decided.id, decided.hash, hashes)
             if (files := owned.files.get((step, generation, True))) is not None:
                 yield m.Stored(*about, decided.id, files, decided.hash)

@@ -6,7 +6,7 @@ Besides the promises, at every entry of the log:
 2. No owner applies a step before its increment is committed.
 3. No frame outlives a void, a rewind or an amendment.
 
-To see one: python -m tests.cluster.simulation.fleets KIND SEED
+To see one: python -m tests.cluster.simulation.fleets KIND SEED [DELAY]
 """
 
 import sys
@@ -33,7 +33,8 @@ KINDS = {
 class ToyPlanner:
     """The hosts that are `too_small` have no room for the job. The others get one `shape`."""
 
-    def __init__(self):
+    def __init__(self, delay):
+        self._delay = delay
         self.too_small = set()
         self.shape = Shape()
 
@@ -41,7 +42,7 @@ class ToyPlanner:
         return True
 
     def spec(self):
-        return toy_spec()
+        return toy_spec(self._delay)
 
     def held_out_rows(self):
         return {}
@@ -127,11 +128,11 @@ def either_ranks(host, plan, index, orders):
     return (FleetRanks if plan.fleet else chains.SummingRanks)(host, plan, index, orders)
 
 
-def as_a_fleet(world):
+def as_a_fleet(world, delay=1):
     """For a world in which nothing has happened yet."""
     chains.with_sums(world)
     world.promises = world.disk.watcher = FleetPromises(world)
-    world.ranks_class, world.fleet_planner, world.grad_norm = either_ranks, ToyPlanner(), 0.0
+    world.ranks_class, world.fleet_planner, world.grad_norm = either_ranks, ToyPlanner(delay), 0.0
     world.start_seconds, world.acquire_seconds = (2.0, 3.0) if world.seed % 4 == 3 else (0.3, 0.4)
     world.spools = world.seed % 7 != 6
     world.squares = lambda step: "0"
@@ -139,9 +140,9 @@ def as_a_fleet(world):
     return world
 
 
-def run(kind, seed):
+def run(kind, seed, delay=1):
     make_world, play = KINDS[kind]
-    play(world := as_a_fleet(make_world(seed)))
+    play(world := as_a_fleet(make_world(seed), delay))
     return world
 
 
@@ -160,7 +161,7 @@ def story(world):
 
 if __name__ == "__main__":
     make_world, play = KINDS[sys.argv[1]]
-    world = as_a_fleet(make_world(int(sys.argv[2])))
+    world = as_a_fleet(make_world(int(sys.argv[2])), *map(int, sys.argv[3:]))
     try:
         play(world)
     finally:

@@ -1,8 +1,20 @@
 """Each prepared difference goes once to each running host, and not after its commit."""
 
+import pytest
+
 from samebits.fleet.host.early_differences import EarlyDifferences
-from samebits.fleet.messages import Hashes, Member, Prepared, Roster, Serial, TryId
+from samebits.fleet.messages import (
+    Commit,
+    Hashes,
+    Member,
+    OpenStep,
+    Prepared,
+    Roster,
+    Serial,
+    TryId,
+)
 from samebits.fleet.transfers import EarlyDifference, FetchWeights, Weights
+from samebits.optim.quanta import FIRST_TRY
 from tests.fleet.host.fakes import FakeRequests
 
 ROSTER = Roster(
@@ -14,7 +26,8 @@ def prepared(shard, *weights):
     return Prepared(shard, Serial(), TryId(5, b""), b"", Hashes(b"", weights))
 
 
-def test_a_difference_is_sent_once_and_only_until_its_commit():
+@pytest.mark.parametrize("delay", [0, 1])
+def test_a_difference_is_sent_once_and_only_until_its_commit(delay):
     requests, asked = FakeRequests(), []
 
     def ask_owner(request, reply):
@@ -22,13 +35,15 @@ def test_a_difference_is_sent_once_and_only_until_its_commit():
         reply(Weights(request.since), [b"code"])
 
     early = EarlyDifferences(requests, ask_owner)
-    facts = [prepared(0, b"old", b"new"), prepared(1, b"frozen", b"frozen")]
+    read = b"older" if delay else b"old", b"frozen"
+    commit = Commit(4, (), open=(OpenStep(TryId(5, b""), FIRST_TRY, read),))
+    facts = [prepared(0, *[b"old"] * delay, b"new"), prepared(1, *[b"frozen"] * (1 + delay))]
     for _ in range(2):
-        early.follow(ROSTER, facts)
+        early.follow(ROSTER, commit, facts)
     sent = requests.take()
-    assert asked == [FetchWeights(0, 7, 6, b"new")]
+    assert asked == [FetchWeights(0, 6 + delay, 5 + delay, b"new")]
     assert [each.host for each in sent] == ["me", "other"]
     assert {each.request for each in sent} == {EarlyDifference(0, b"old", b"new")}
     assert sent[0].payload() == [b"code"]
-    early.follow(ROSTER, [])
+    early.follow(ROSTER, commit, [])
     assert sent[1].payload() is None

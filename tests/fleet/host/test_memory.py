@@ -5,7 +5,7 @@ import pytest
 
 from samebits.fleet.host import coded_sums
 from samebits.fleet.host.coded_sums import CodedSums
-from samebits.fleet.host.memory import CODED_TOTALS, LEFT_BY_REBUILDS, PLAIN_TOTALS, Memory
+from samebits.fleet.host.memory import CODED_TOTALS, LEFT_BY_REBUILDS, PLAIN_TOTAL, Memory
 from samebits.fleet.host.memory import LEAST_FILE_BYTES as UNIT
 from samebits.system import machine
 from tests.reference.short_memory import needs_a_disk
@@ -30,7 +30,7 @@ def test_states_past_the_budget_are_files_and_memory_is_used_again():
 
 @needs_a_disk
 def test_states_leave_room_for_totals_which_are_never_files():
-    memory = Memory(budget=(PLAIN_TOTALS + CODED_TOTALS) * UNIT)
+    memory = Memory(budget=(2 * PLAIN_TOTAL + CODED_TOTALS) * UNIT)
     memory.owns = UNIT
     assert is_a_file(memory.empty(UNIT))
     assert not is_a_file(plain := memory.sums((UNIT,))) and not plain.any()

@@ -45,6 +45,7 @@ JOBS = {
     "lora": lambda: Job(*llama(vocab=5000), Train(steps=300, **DELAYED), MUON, lora=LoRA(rank=4)),
     "not finite": lambda: Job(Root(), ZERO_IN_SOME_ROWS, Train(9, **SKIPPING), MUON),
     "second tries": lambda: uncapped_sums.job("delay"),
+    "AdamW": lambda: job_of(*llama(vocab=5000), precision="bf16", **DELAYED | {"delay": 0}),
 }
 
 
@@ -126,6 +127,17 @@ def test_a_copy_follows_the_weights_by_their_differences(name, tmp_path):
                 assert rows.weights.tobytes() == reference.reads[step][shard].tobytes()
                 assert fleet.fetch(shard, step + 1, step, rows)
                 assert rows.hash() == hashes[1].weights[shard]
+
+
+def test_without_a_delay_a_difference_outlives_the_state_that_it_leads_from(tmp_path):
+    with Fleet(reference := recorded("AdamW"), tmp_path, hosts=1) as fleet:
+        copies = [Rows(np.zeros_like(x), np.zeros(len(x), "f")) for x in reference.reads[1]]
+        for step in range(1, 4):
+            fleet.stop_at(step - 1)
+            (following,) = fleet.hosts["h1"].table.commit.open
+            for shard, rows in enumerate(copies):
+                assert fleet.fetch(shard, step, step - 1 or None, rows) == (step > 1)
+                assert rows.hash() == following.weights[shard]
 
 
 def test_lanes_take_only_their_share_of_an_owners_memory():

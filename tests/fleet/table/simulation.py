@@ -7,7 +7,7 @@ Every commit is checked against what the hosts really hold. To see one seed's fa
 
 import math
 import sys
-from functools import cache
+from functools import cache, partial
 from random import Random
 
 from msgspec import msgpack
@@ -31,8 +31,8 @@ HELD_OUT_ROWS = {"eval": 9, "eval/few": 4}
 
 
 @cache
-def toy_spec():
-    train = {"batch": LEAVES, "leaf_rows": 1, "gradients": "integer", "delay": 1}
+def toy_spec(delay=1):
+    train = {"batch": LEAVES, "leaf_rows": 1, "gradients": "integer", "delay": delay}
     return job_of(*llama(layers=2), Optimizer(kind="muon"), **train).spec
 
 
@@ -42,11 +42,13 @@ class World:
     With `score_every`, the job has held-out data.
     """
 
-    def __init__(self, hosts=4, seed=0, loss=0.0, spools=True, score_every=0):
+    def __init__(self, hosts=4, seed=0, loss=0.0, spools=True, score_every=0, delay=1):
+        self.spec = toy_spec(delay)
         self.score_every, self.masters_of = score_every, toy_hosts.masters_of
         self.random, self.loss, self.spools = Random(seed), loss, spools
-        self.now, self.leaves, self.shards = 0.0, LEAVES, shards_of(toy_spec())
-        self.hashes_of, self.squares = toy_hosts.hashes_of, lambda shard: "1"
+        self.now, self.leaves, self.shards = 0.0, LEAVES, shards_of(self.spec)
+        self.hashes_of = partial(toy_hosts.hashes_of, open_steps=self.spec.open_steps)
+        self.squares = lambda shard: "1"
         self.hosts, self.members, self.heard = {}, {}, {}
         self.cuts, self.store, self.in_flight = set(), set(), []
         self.acquisitions, self.passes, self.senders = [], [], {}
@@ -84,7 +86,7 @@ class World:
         where = self.leader, self.generation, 1, self.chain
         scoring = Scoring(Evaluation(self.score_every), HELD_OUT_ROWS) if self.score_every else None
         self.table = FleetTable(
-            toy_spec(), *where, 300, PATIENCE, WATCHDOG, self.now, scoring=scoring
+            self.spec, *where, 300, PATIENCE, WATCHDOG, self.now, scoring=scoring
         )
         self.heard = dict.fromkeys(self.heard, self.now)
 
@@ -137,7 +139,7 @@ class World:
         for name in [*silent, *table.released(self.now), *table.to_drop()]:
             if len(self.hosts) > 1 and self.members.pop(name, None):
                 self.note(f"{name} goes: {table.to_drop().get(name, '')}")
-                self.named[name] = self.step + 2
+                self.named[name] = self.step + self.spec.open_steps
                 self.kill(name)
         if self.leader not in self.hosts:
             return
@@ -196,11 +198,11 @@ class World:
         )
 
 
-def storm(seed, seconds=150, score_every=0):
+def storm(seed, seconds=150, score_every=0, delay=1):
     """Random faults, and then calm, in which the job must go on."""
     random = Random(seed)
     hosts, loss, spools = random.randint(2, 7), random.choice([0, 0.1]), random.random() < 0.7
-    world = World(hosts, seed, loss, spools, score_every)
+    world = World(hosts, seed, loss, spools, score_every, delay)
     while world.now < seconds:
         world.run(random.choice([0.25, 1, 3, 8, 20]))
         names = list(world.hosts)

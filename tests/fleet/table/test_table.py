@@ -41,6 +41,21 @@ def test_many_storms(first):
         storm(seed)
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("first", range(0, 60, 20))
+def test_storms_without_the_delay(first):
+    for seed in range(first, first + 20):
+        storm(seed, score_every=seed % 3, delay=0)
+
+
+def test_without_the_delay_no_leaf_begins_before_the_last_steps_commit():
+    world = running(delay=0)
+    committed = {0: 0.0} | {record.step: at for at, record in world.commits}
+    assert all(at >= committed[id.step - 1] for at, id, _, _ in world.passes)
+    tries = Counter(id.step for id in {each[1] for each in world.passes})
+    assert [tries[step] for step in range(1, 5)] == [2, 1, 1, 1]
+
+
 def test_a_calm_fleet_computes_each_try_once_and_only_the_first_steps_have_two():
     world = running()
     world.run_to(8)

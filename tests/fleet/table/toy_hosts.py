@@ -20,11 +20,11 @@ TERM_FLAGS = int(np.float32(1).view(np.int32))
 
 
 @cache
-def hashes_of(shard, step):
+def hashes_of(shard, step, open_steps=2):
     def of(*what):
         return blake3(repr((shard, *what)).encode())
 
-    reads = (of("weights", step + later).digest(16) for later in (1, 2))
+    reads = (of("weights", step + later).digest(16) for later in range(1, 1 + open_steps))
     return m.Hashes(of("state", step).digest(2048), tuple(reads))
 
 

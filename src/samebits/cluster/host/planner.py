@@ -78,7 +78,7 @@ class Planner:
         return msgspec.to_builtins(layout), layout.ranks
 
     def serves(self, hosts: Sequence[Peer], has_checkpoint: bool) -> bool:
-        if not self.spec().train.delay:  # This spares most jobs a wait for their amended data.
+        if not self.spec().graph.integer_sums:  # This spares most jobs a wait for amended data.
             return False
         if isinstance(job := self._amended_job(), Failure):
             return False

@@ -13,6 +13,7 @@ BESIDE_STATES = 12  # bytes for each owned value: two totals, and the weights th
 class DiskShares:
     def __init__(self, spec: Spec, shape: Shape, me: str) -> None:
         self._shape, self._me = shape, me
+        self._differences = DIFFERENCES * spec.train.delay  # which lie between two open steps
         self._sizes = [(x.size, 4 * optimizer.slots(spec, x.info)) for x in shards_of(spec)]
 
     def left(self, roster: Roster, is_saving: bool) -> tuple[int, int]:
@@ -24,4 +25,4 @@ class DiskShares:
         )
         in_files = max(sum(owned) - self._shape.owner_bytes, 0)
         left = max(self._shape.disk_bytes - in_files, 0)
-        return min(left, DIFFERENCES), max(left - DIFFERENCES, 0)
+        return min(left, self._differences), max(left - self._differences, 0)

@@ -91,6 +91,9 @@ class Fetches:
     def _source(self, request: FetchWeights) -> str:
         """Every joiner asks each owner, so a slow one would hold them all up, and its own work."""
         owner, refusals = self._roster.owners[request.shard].host, self._refusals[request.shard]
+        donor = self._roster.owners[request.shard].donor
+        if donor and request.since is not None and not refusals:  # It may be alone in having it.
+            return donor
         if request.since is None and self._overdue[owner] and not refusals:
             owning = {each.host for each in self._roster.owners} - {self._me, ""}
             return random.choice([x for x in sorted(owning) if not self._overdue[x]] or [owner])

@@ -19,8 +19,8 @@ DISK_SECONDS = 1.0  # for spooled frames to make room
 # A disk that makes no file in so long is passed over, but only if memory has this much to spare.
 HUNG_SECONDS, SPARE_BYTES = 5.0, 1 << 30
 LEFT_BY_REBUILDS = 3 << 29  # of the machine's memory, when they borrow some beyond the budget
-# Bytes a value, in both open steps. A coded total has about 1.1, and 2.3 in a run's first steps.
-PLAIN_TOTALS, CODED_TOTALS = 8, 3
+PLAIN_TOTAL = 4  # bytes a value, in each open step
+CODED_TOTALS = 3  # in all open steps. One has about 1.1, and 2.3 in a run's first steps.
 
 Sums = Array | CodedSums
 
@@ -31,8 +31,9 @@ class Memory:
     It leaves room for the totals of the values that the host `owns`, and for those of as many more.
     """
 
-    def __init__(self, budget: int) -> None:
+    def __init__(self, budget: int, open_steps: int = 2) -> None:
         self._budget, self.owns = budget, 0
+        self._for_totals = open_steps * PLAIN_TOTAL + CODED_TOTALS
         # One operation on a dict needs no lock.
         self._in_memory: dict[int, int] = {}
         self._in_files: dict[int, int] = {}
@@ -98,7 +99,7 @@ class Memory:
 
     def _room(self) -> int:
         in_states = sum(self._in_memory.copy().values())
-        return self._budget - (PLAIN_TOTALS + CODED_TOTALS) * self.owns - in_states
+        return self._budget - self._for_totals * self.owns - in_states
 
 
 def _counted(array: Array, sizes: dict[int, int]) -> Array:

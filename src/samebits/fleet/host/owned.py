@@ -359,6 +359,8 @@ class OwnedShard:
 
         def note(new: State) -> None:
             self._prepared = decided, new
+            if not shared.spec.train.delay:
+                self._server.code_ahead(state, new)
 
         self._run("prepare", shared.updater.submit(shared.spec, self.shard, prepare, UPDATE), note)
 

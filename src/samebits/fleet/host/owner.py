@@ -62,7 +62,7 @@ class Owner:
         workers.matrices.limit, for_lanes = lanes_for(job.spec, threads, memory_bytes)
         if for_lanes:  # They can use every core, but beside the passes they get only half.
             workers.matrices.on_busy = pause_passes
-        memory = Memory(memory_bytes - for_lanes)
+        memory = Memory(memory_bytes - for_lanes, job.spec.open_steps)
         updater = Updater(workers, memory)
         self._shared = Shared(
             job.spec,

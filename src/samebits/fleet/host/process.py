@@ -11,7 +11,7 @@ from samebits.fleet.checks.judging import Judge
 from samebits.fleet.compute.memory import ComputeMemory
 from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.host.disk_shares import DiskShares
-from samebits.fleet.host.early_differences import EarlyDifferences
+from samebits.fleet.host.early_differences import EarlyDifferences, keeps_early_differences
 from samebits.fleet.host.fetches import Fetches
 from samebits.fleet.host.held_requests import HeldRequests
 from samebits.fleet.host.outbox import Outbox
@@ -126,8 +126,8 @@ class HostProcess:
             Threads(loop, "weights", cores),
             self._changed,
         )
-        # With one copy, the spool holds the open steps' differences, and steps are slow anyway.
-        self._early = EarlyDifferences(requests, self._ask_owner) if shape.copies > 1 else None
+        has_room = keeps_early_differences(job.spec, shape, for_differences)
+        self._early = EarlyDifferences(requests, self._ask_owner) if has_room else None
         disk = Threads(loop, "spool", 1)
         self._outbox = Outbox(loop, requests, for_frames, Spool(0, 0), disk, self._changed)
         self._passes = Passes(
@@ -169,8 +169,8 @@ class HostProcess:
             self._moves = moves
             self._note_move()
         facts = tuple(self._owner.facts())
-        if self._early and self._table.roster:
-            self._early.follow(self._table.roster, facts)
+        if self._early and self._table.roster and self._table.commit:
+            self._early.follow(self._table.roster, self._table.commit, facts)
         return Report(
             0,
             self._table.serial,

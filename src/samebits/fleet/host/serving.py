@@ -21,9 +21,12 @@ class _Version(NamedTuple):
     hash: bytes
 
 
-class _Difference(NamedTuple):
-    leads_to: bytes  # the hash of what the later step reads
-    payload: Future[list[Buffer]]
+class _Way(NamedTuple):
+    """From what step `since` reads to the weights with that `hash`, which `step` may need."""
+
+    step: int
+    since: int
+    hash: bytes
 
 
 class WeightServer:
@@ -31,10 +34,16 @@ class WeightServer:
 
     def __init__(self, workers: Workers, files: StateFiles) -> None:
         self._workers, self._files = workers, files
-        self._differences: dict[tuple[int, int], _Difference] = {}
+        self._differences: dict[_Way, Future[list[Buffer]]] = {}
 
     def forget_through(self, step: int) -> None:
-        self._differences = {key: x for key, x in self._differences.items() if abs(key[0]) > step}
+        self._differences = {way: x for way, x in self._differences.items() if way.step > step}
+
+    def code_ahead(self, old: State, new: State) -> None:
+        """Without a delay, the next difference needs the `old` state, which its commit drops."""
+        before, after = (_Version(x, 0, x.hash_of(0)) for x in (old, new))
+        if before.hash != after.hash:
+            self._difference(_Way(new.step + 1, new.step, after.hash), before, after)
 
     def serve(self, request: FetchWeights, states: Sequence[State], reply: Reply) -> None:
         """Of what the prepared state alone has, only its masters are read before the commit."""
@@ -43,26 +52,22 @@ class WeightServer:
         if not (new := next(fitting, None)):
             reply(Later(), ())
             return
-        # No step follows the last one, so the way to its masters leads from the earlier state.
-        old = next(_versions(since, [new.state, *states] if step < 0 else [new.state]), None)
-        if since is None or not (payload := self._difference((step, since), old, new)):
+        old = next(_versions(since, [new.state, *states]), None)
+        payload = since and self._difference(_Way(abs(step), since, new.hash), old, new)
+        if not payload:
             rows = partial(new.state.reads, new.later)
             since, payload = None, self._workers.answers.submit(lambda: weight_coding.whole(rows()))
         self._files.then(payload, partial(reply, Weights(since)), partial(reply, Later(), ()))
 
     def _difference(
-        self, steps: tuple[int, int], old: _Version | None, new: _Version
+        self, way: _Way, old: _Version | None, new: _Version
     ) -> Future[list[Buffer]] | None:
-        known = self._differences.get(steps)
-        if known and known.leads_to == new.hash:
-            return known.payload
-        if not old:
-            return None
-        quanta = (x.state.quanta(x.later) for x in (old, new))
-        runs = (x.state.reads_by_run(x.later) for x in (old, new))
-        payload = self._workers.answers.submit(partial(weight_coding.of_runs, quanta, *runs))
-        self._differences[steps] = _Difference(new.hash, payload)
-        return payload
+        if old and way not in self._differences:
+            quanta = (x.state.quanta(x.later) for x in (old, new))
+            runs = (x.state.reads_by_run(x.later) for x in (old, new))
+            code = partial(weight_coding.of_runs, quanta, *runs)
+            self._differences[way] = self._workers.answers.submit(code)
+        return self._differences.get(way)
 
 
 def _versions(step: int | None, states: Sequence[State]) -> Iterator[_Version]:

@@ -32,7 +32,7 @@ from samebits.zero.working_copy import check_rounding
 # That are checked, updated and hashed together. Fewer would fit a core's cache, but each call may
 # have to wait for the interpreter's lock.
 STRETCH_VALUES = 24 * BLOCK_ELEMENTS
-UNHASHED = Hashes(b"", (b"", b""))
+UNHASHED = Hashes(b"", ())
 MASTERS = 2  # as `later`: what a held-out pass reads, with the next step's quanta
 
 
@@ -84,7 +84,7 @@ class State:
     def fill(self, write: Callable[[int, list[Array]], None]) -> "State":
         """Has `write` give each stretch its values, and takes its hashes while it is in cache."""
         total = digest.add([])
-        hashers = [hashes.WeightsHasher() for _ in range(2 * self._is_hashed)]
+        hashers = [hashes.WeightsHasher() for _ in range(self._spec.open_steps * self._is_hashed)]
         for index, stretch in enumerate(self.stretches):
             write(index, arrays := self._arrays_of(stretch))
             self._checksums.append(_checksum(arrays))
@@ -94,8 +94,8 @@ class State:
                 # Whoever reads them rounds them again, with a check, and must get this hash.
                 hasher.add(self._weights(arrays, later, is_checked=index == 0))
         if hashers:
-            first, second = (x.finish(self.quanta(later)) for later, x in enumerate(hashers))
-            self.hashes = Hashes(total.tobytes(), (first, second))
+            read = tuple(x.finish(self.quanta(later)) for later, x in enumerate(hashers))
+            self.hashes = Hashes(total.tobytes(), read)
         return self
 
     def seal(self) -> "State":
@@ -103,7 +103,7 @@ class State:
         return self.fill(lambda index, arrays: None)
 
     def hash_masters(self) -> None:
-        if not self.shard.info.trainable:
+        if not (self.shard.info.trainable and self._spec.train.delay):  # The next step reads them.
             self.masters_hash = self.hashes.weights[0]
             return
         hasher = hashes.WeightsHasher()
@@ -116,10 +116,11 @@ class State:
         """Which of this state's weights `step` reads, if any."""
         if self.masters_hash and step == masters_of(self.step):
             return MASTERS
-        return {self.step + 1: 0, self.step + 2: 1}.get(step or 0)
+        later = (step or 0) - self.step - 1
+        return later if later in range(self._spec.open_steps) else None
 
     def hash_of(self, later: int) -> bytes:
-        return (*self.hashes.weights, self.masters_hash)[later]
+        return self.masters_hash if later == MASTERS else self.hashes.weights[later]
 
     def check_copy(self, index: int, arrays: Sequence[Array]) -> None:
         """Raises unless these are the rows of that stretch as they were written."""

@@ -1,8 +1,8 @@
 """Keeps this host's working copies at the open steps, shard by shard.
 
-With two copies, the steps use them in turn. With one, the difference between the two open steps
-waits in the spool, and is applied or undone between leaves. Every version's hash is checked.
-A held-out pass is followed as a third open step, whose weights are one more difference away.
+Two open steps use two copies in turn. With one copy, the difference between them waits in the
+spool, and is applied or undone between leaves. Every version's hash is checked.
+A held-out pass is followed as another open step, whose weights are one more difference away.
 """
 
 import random
@@ -99,9 +99,10 @@ class WorkingCopies:
         for each in sorted(steps, key=lambda each: (each.id.step in goals, -abs(each.id.step))):
             self._uses[self._copy_for(each.id.step)].goal = each
         is_scoring = any(each.id.is_held_out for each in steps)  # so the commit is yet to come
-        for shard in () if is_scoring else self._shards:
-            shard.fetched += [shard.early] if shard.early else []
-            shard.early = None
+        for shard in self._shards:
+            if shard.early and (not is_scoring or self._is_read(shard, shard.early)):
+                shard.fetched.append(shard.early)
+                shard.early = None
         self._fetches.give_up_waiting()
         self._advance_all()
 
@@ -160,7 +161,7 @@ class WorkingCopies:
         def on_put(spooled: Spooled | None) -> None:
             then()
             fetched = Fetched(sent.old, sent.new, spooled, source) if spooled else None
-            if fetched and any(x.weights[sent.shard] == sent.new for x in self._open):
+            if fetched and self._is_read(shard, fetched):
                 shard.fetched.append(fetched)
                 self._advance(shard)
             else:
@@ -200,6 +201,9 @@ class WorkingCopies:
             self._served[key := object()] = shard.rows[0].weights.nbytes
             self._threads.run(partial(answer, key), lambda answered: reply(*answered))
         return bool(fetched or new in rows)
+
+    def _is_read(self, shard: _Shard, fetched: Fetched) -> bool:
+        return any(each.weights[shard.of.number] == fetched.new for each in self._open)
 
     def _copy_for(self, step: int) -> int:
         return step % len(self._uses)

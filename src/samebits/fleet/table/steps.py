@@ -1,4 +1,4 @@
-"""The committed step and the two open ones: their tries, their decisions and their hashes."""
+"""The committed step and the open ones: their tries, their decisions and their hashes."""
 
 from collections.abc import Sequence
 
@@ -148,7 +148,7 @@ class Steps:
     ) -> None:
         """A step that is open already keeps its try, unless its weights were others."""
         opened = []
-        for later in range(min(2, self._spec.train.steps - step)):
+        for later in range(min(self._spec.open_steps, self._spec.train.steps - step)):
             number, weights = step + 1 + later, tuple(each.weights[later] for each in shards)
             same = (x for x in self.commit.open if (x.id.step, x.weights) == (number, weights))
             first = quanta.first_try(self._spec, number)

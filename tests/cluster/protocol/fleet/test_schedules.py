@@ -12,17 +12,18 @@ from tests.cluster.simulation import fleets
 from tests.cluster.simulation.promises import Broken
 
 SCHEDULES, CHUNK = 200, 25
+CHUNKS = [(1, first) for first in range(0, SCHEDULES, CHUNK)] + [(0, 0), (0, CHUNK)]
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("first", range(0, SCHEDULES, CHUNK))
+@pytest.mark.parametrize(("delay", "first"), CHUNKS)
 @pytest.mark.parametrize("kind", fleets.KINDS)
-def test_the_promises_hold_and_training_goes_on(kind, first):
+def test_the_promises_hold_and_training_goes_on(kind, delay, first):
     for seed in range(first, first + CHUNK):
         try:
-            fleets.run(kind, seed)
+            fleets.run(kind, seed, delay)
         except Exception as error:
-            error.add_note(f"To see it: python -m tests.cluster.simulation.fleets '{kind}' {seed}")
+            error.add_note(f"To see it: python -m {fleets.__name__} '{kind}' {seed} {delay}")
             raise
 
 
