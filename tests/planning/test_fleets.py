@@ -55,9 +55,9 @@ def test_every_reason_is_given_and_the_named_leaf_is_the_least_that_pays(monkeyp
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("delay", [0, 1])
-def test_a_start_gets_the_step_and_layout_that_were_planned(delay, tmp_path):
-    keys = jobs.SMALLER | FLEET | {"train.delay": delay, "layout.threads": 1}
+@pytest.mark.parametrize("sums", ["false", "true"])
+def test_a_start_gets_the_step_and_layout_that_were_planned(sums, tmp_path):
+    keys = jobs.SMALLER | FLEET | {"checkpoint.sums": sums, "layout.threads": 1}
     job = jobs.TINY, "--hosts=2", "--ranks=2", *(f"--set={key}={x}" for key, x in keys.items())
 
     def lines(*words):
@@ -70,9 +70,9 @@ def test_a_start_gets_the_step_and_layout_that_were_planned(delay, tmp_path):
     assert layout.split(maxsplit=1) in [
         line.split(maxsplit=1) for line in lines("status", tmp_path)
     ]
-    assert layout.endswith("on the fleet's step") == bool(delay)
+    assert layout.endswith("on the fleet's step") == (sums == "true")
     reasons = [[line for line in each if "doesn't take" in line] for each in (planned, started)]
-    assert reasons[0] == reasons[1] and len(reasons[0]) == 1 - delay
+    assert reasons[0] == reasons[1] and len(reasons[0]) == (sums == "false")
 
 
 @pytest.mark.slow
@@ -88,6 +88,6 @@ def test_the_recipe_puts_the_2b_model_on_the_fleets_step(tmp_path):
     assert all(words in shown for words in ("tokens/s", "days", "core-hours, $", "250 steps"))
     assert "reads each row of data over 20 times" in shown
     fewer = "--set=train.batch=4", "--set=train.steps=9", "--set=schedule={}"
-    shown = jobs.samebits(*line, *fewer, "--set=train.delay=0", cwd=tmp_path).stdout
+    shown = jobs.samebits(*line, *fewer, "--set=checkpoint.sums=false", cwd=tmp_path).stdout
     assert "reads each row" not in shown
-    assert "doesn't take the fleet's step, because it lacks train.delay = 1" in shown
+    assert "doesn't take the fleet's step, because it lacks checkpoint.sums = true" in shown
