@@ -154,9 +154,7 @@ def test_a_bucket_is_only_read(config, s3_url, minio):
     assert samebits.replay(s3_url, 9, ranks=2, hosts=2).ok
     assert samebits.replay(s3_url, 6, 8, scratch=scratch, **ALONE).ok
     assert untouched(stored) == before
-    assert open_store(f"{scratch}/steps-5-to-8").list("checkpoints") == [
-        "step-000000008-gen-000001"
-    ]
+    assert RunLog.open(f"{scratch}/steps-5-to-8").state.saved < 8
 
 
 @pytest.mark.slow

@@ -36,13 +36,13 @@ def test_a_bill_adds_up_the_ramp_and_the_time_that_preemptions_take():
     assert hopeless.seconds == math.inf and hopeless.cost is None
 
 
-def test_a_fleet_loses_less_to_a_preemption_but_its_replay_takes_the_other_step(monkeypatch):
+def test_a_fleet_loses_less_to_a_preemption_and_its_replay_takes_the_same_step(monkeypatch):
     without = plan()
     switch.turn_on(monkeypatch.setattr)
     fleet = plan()
     assert "too quick" in without.now.why_no_fleet and fleet.now.why_no_fleet is None
     assert fleet.seconds_a_preemption < without.seconds_a_preemption
-    assert fleet.stretch == without.stretch
+    assert fleet.stretch.seconds == pytest.approx(fleet.stretch.steps * fleet.now.step_seconds)
 
 
 def test_every_reason_is_given_and_the_named_leaf_is_the_least_that_pays(monkeypatch):

@@ -5,7 +5,6 @@ Layout, memory, traffic and balance are the trainer's own. Times are projections
 
 import math
 from collections.abc import Mapping
-from contextlib import suppress
 from functools import partial
 from itertools import pairwise
 from os import PathLike
@@ -177,8 +176,7 @@ class Plan(Struct, frozen=True):
     `increment_bytes` are saved for each step, between the full checkpoints.
     `needed_watchdog` is given if a first step may outlast the job's `cluster.watchdog`.
     `run` is all steps through the most preemptions, with padding counted as tokens.
-    `stretch` is a calm replay of the steps between two checkpoints that are kept for good, if
-    these hosts can hold one. A replay never takes the fleet's step.
+    `stretch` is a calm replay of the steps between two checkpoints that are kept for good.
     """
 
     parameters: int
@@ -198,7 +196,7 @@ class Plan(Struct, frozen=True):
     epochs: dict[str, float]
     advice: str | None
     run: Bill
-    stretch: Bill | None
+    stretch: Bill
     increment_bytes: int = 0
     needed_watchdog: int | None = None
 
@@ -242,10 +240,8 @@ def plan(
     rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
     settings = replace(settings, layout=wishes)
 
-    def situation(
-        shapes: list[HostShape], earlier: Earlier | None = None, why: str | None = None
-    ) -> Situation:
-        if not (why := why or choice.why_not(job, settings, shapes, has_checkpoint=False)):
+    def situation(shapes: list[HostShape], earlier: Earlier | None = None) -> Situation:
+        if not (why := choice.why_not(job, settings, shapes, has_checkpoint=False)):
             return _as_a_fleet(spec, wishes, shapes, rates)
         layout = place(job, spec, shapes, wishes, resizing=bool(earlier), earlier=earlier)
         return replace(_situation(spec, layout, shapes, rates), why_no_fleet=why)
@@ -268,10 +264,8 @@ def plan(
     in_chains = min(2 * saving[min(saving)].interval / now.step_seconds, spec.train.steps)
     later_saves = _most_checkpoints(spec, settings) - 1
     first_step = math.ceil(_FIRST_STEP * now.step_seconds)
-    bill, steps, stretch = partial(_bill, spec, shapes, rates), spec.train.steps, None
-    with suppress(Refused):
-        replay = now if now.why_no_fleet else situation(shapes, why="a replay saves no sums")
-        stretch = bill(replay, max(steps - (_retention(settings).keep_every or steps), 0), steps, 1)
+    bill, steps = partial(_bill, spec, shapes, rates), spec.train.steps
+    stretch = bill(now, max(steps - (_retention(settings).keep_every or steps), 0), steps, 1)
     return Plan(
         sum(info.real_size for info in spec.graph.parameters),
         spec.train.batch,

@@ -85,7 +85,7 @@ class Computers:
         """Reports each step up to `last`. Then `on_block` gets the state."""
         steps = range(start[1].step + 1 if start else 1, last + 1)
         if self.hosts and steps:
-            self.hosts.on_done = partial(_read_state, job, on_block)
+            self.hosts.on_done = on_block and partial(_read_state, job, on_block)
             self.undecided.update(self.hosts.compute(job, last, start, on_step))
         else:
             here = self._in_this_process if self._plain else self._on_ranks
@@ -170,10 +170,8 @@ def undecided(step: int) -> Refused:
     )
 
 
-def _read_state(job: Job, on_block: OnBlock | None, log: RunLog) -> None:
+def _read_state(job: Job, on_block: OnBlock, log: RunLog) -> None:
     """Reads the state in a scratch run's last checkpoint, a parameter at a time."""
-    if on_block is None:
-        return
     reader = CheckpointReader(log.store, job.spec, log.checkpoint())
     for blocks in blocks_of(job.spec.graph).values():
         for block, arrays in zip(blocks, reader.read(blocks), strict=True):

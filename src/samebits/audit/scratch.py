@@ -1,6 +1,7 @@
 """A replay on many hosts. Each stretch is an ordinary run in a scratch store of the auditor's.
 
 So the hosts meet, save and recover as they do in training. The audited run is only read.
+A scratch run borrows the state that it starts from, and saves its last only if that is asked for.
 """
 
 import os
@@ -150,6 +151,7 @@ class Hosts:
     """This machine's agents. Without a `scratch` they are alone, and use a temporary folder.
 
     `on_done` gets the log of each scratch run that has matched, while its files still exist.
+    Only for it is the last step saved.
     """
 
     ranks: list[int]
@@ -157,7 +159,7 @@ class Hosts:
     scratch: Store | None
     address: str | None
     on_event: Callable[[Started | Notice], None] | None
-    on_done: Callable[[RunLog], None] = lambda log: None
+    on_done: Callable[[RunLog], None] | None = None
     processors: set[str] = field(default_factory=set)
 
     def compute(
@@ -171,7 +173,8 @@ class Hosts:
         """
         first = start[1].step + 1 if start else 1
         # A fork and its parent have no step in common, so the steps name a stretch.
-        name, tried = f"steps-{first}-to-{last}", _Tries(first - 1)
+        name = f"steps-{first}-to-{last}" + "-saved" * bool(self.on_done)
+        tried = _Tries(first - 1)
         matched: dict[int, StepRecord] = {}
 
         def report(record: StepRecord) -> None:
@@ -217,7 +220,7 @@ class Hosts:
     ) -> set[int]:
         """The first step up to `last` that comes out otherwise than it has, if one does."""
         again: list[StepRecord] = []
-        self.on_done = lambda _: None  # It has had the last step's state.
+        self.on_done = None  # It has had the last step's state.
         self._compute_in(url, job, last, start, again.append, _Tries(min(matched) - 1))
         known = (record for record in again if record.step <= last)
         return set([x.step for x in known if redo_difference(x, matched[x.step])][:1])
@@ -238,10 +241,11 @@ class Hosts:
             borrowed.append(FROZEN_FOLDER)
             store = BorrowingStore(store.url, start[0], *borrowed)
         try:
-            if origin:
-                RunLog(store).start(job.spec.encode(), origin=origin)
+            if start:
+                RunLog(store).start(job.spec.encode(), origin=origin, chain=start[1].chain)
             self._train(store, job, tried, last, on_step)
-            self.on_done(RunLog(store))
+            if self.on_done:
+                self.on_done(RunLog(store))
         except Damaged as error:
             if start and origin and any(folder in str(error) for folder in borrowed):
                 where = open_store(start[0]).path(origin.folder)
@@ -263,17 +267,18 @@ class Hosts:
     ) -> None:
         checker = _StepChecker(store, tried, self.settings, on_step, self.on_event)
         try:
-            saved = checker.catch_up().state.latest
-            if saved is None or saved.step < last:
+            state = checker.catch_up().state
+            if (state.saved if self.on_done else state.step) < last:
                 run_hosts(
                     job,
-                    _without_sums(self.settings),
+                    self.settings,
                     store,
                     self.ranks,
                     until=last,
                     address=self.address,
                     joining=self.scratch is not None,
                     repeats_notices=True,
+                    digest_only=not self.on_done,
                     on_event=checker.hear,
                 )
                 checker.catch_up()
@@ -290,12 +295,6 @@ class Hosts:
                     self.processors |= {host.machine for host in record.entry.hosts}
         if tried.done < last:
             raise Unavailable(f"{store.url} has no record of step {tried.done + 1}. Run it again.")
-
-
-def _without_sums(settings: config.Settings) -> config.Settings:
-    """Settings that save no sums, since each step of a scratch run is to be computed."""
-    saving = msgspec.structs.replace(settings.checkpoint, sums=False)
-    return msgspec.structs.replace(settings, checkpoint=saving)
 
 
 def _checkpoint_of(url: str, manifest: Manifest) -> Checkpoint:

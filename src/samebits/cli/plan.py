@@ -125,10 +125,7 @@ def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     yield f"\nThe whole run, at {text.count(max(found.saving), 'preemption')} a day", ""
     yield "rate", f"{run.tokens / run.seconds:,.0f} tokens/s, for {run.tokens:,} tokens"
     yield "training", _bill(run)
-    if stretch:
-        yield "a replay", f"{_bill(stretch)}, for a stretch of {text.count(stretch.steps, 'step')}"
-    else:
-        yield "a replay", "needs more memory than these hosts have"
+    yield "a replay", f"{_bill(stretch)}, for a stretch of {text.count(stretch.steps, 'step')}"
 
 
 def _bill(bill: Bill) -> str:

@@ -156,6 +156,7 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
 
     The leader has `heard` the host's report of that number. `claims` has those that are news.
     Files are named for the generation of `serial`, so a new leader needs them written again.
+    The step that is `digest_only` ends a replay, so it gets no increment.
     """
 
     serial: Serial
@@ -166,6 +167,7 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
     saves: tuple[Save, ...] | None = None
     claims: tuple[Claim, ...] = ()
     conclusions: tuple[Conclusion, ...] = ()
+    digest_only: int = 0
 
     def after(self, last: "Table") -> "Table":
         """This table with all its parts, and only the claims that `last` can't have had."""

@@ -42,6 +42,7 @@ class Launch(msgspec.Struct, frozen=True):
     inherits: bool = False  # whether the other settings are the last generation's
     damaged: dict[Checkpoint, str] = {}
     notices: Notices | None = None
+    digest_only: bool = False  # whether nobody needs the state after step `until`
 
 
 def peer_of(
@@ -77,6 +78,7 @@ def setup_of(launch: Launch, me: Peer, planner: Planner) -> Setup:
         spec_hash=job.spec.hash,
         steps=job.spec.train.steps,
         until=launch.until,
+        digest_only=(launch.until or 0) if launch.digest_only else 0,
         settings=launch.settings,
         expected=len(launch.ranks_per_host),
         joining=launch.joining,

@@ -105,6 +105,7 @@ def run_hosts(
     inherits: bool = False,
     repeats_notices: bool = False,
     feed: FeedServer | None = None,
+    digest_only: bool = False,
     on_event: Callable[[Event], None] = lambda _: None,
 ) -> Outcome:
     """Run an agent for each entry of `ranks_per_host`, until all have ended.
@@ -112,6 +113,7 @@ def run_hosts(
     `address` is where they listen, and None is this machine's address on its network. `on_event`
     is called in the caller's thread. If it raises, the job saves and stops, and the error goes on.
     A `feed` is served in that thread too, and so are the rows of a dataset's class.
+    With `digest_only`, as in a replay, the job ends once step `until` is logged, and unsaved.
     """
     processes.require_ranks(sum(ranks_per_host))
     if min(ranks_per_host) < 1:
@@ -134,6 +136,7 @@ def run_hosts(
         inherits,
         damage_at_the_end(copy.copy(store), job.spec, until),  # The agents open their own client.
         notices,
+        digest_only,
     )
     signals: set[int] = set()
 
@@ -161,7 +164,7 @@ def run_hosts(
         raise Interrupted(outcome)
     if until and outcome.reason != "stopped":
         pin(copy.copy(store), until, PROTOCOL)
-    if outcome.reason == "finished":
+    if outcome.reason == "finished" or (digest_only and outcome.reason == "until"):
         sweep_finished(copy.copy(store))
     if signal.SIGINT in signals:
         raise Interrupted(outcome)

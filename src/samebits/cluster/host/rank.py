@@ -241,7 +241,7 @@ class Rank:
             if self._increments:
                 with span("save wait"):
                     self._increments.after_step(step, flags, in_full, last)
-            if in_full:
+            if in_full and step != plan.digest_only:
                 self._save(worker, step, last)
             if last:
                 break

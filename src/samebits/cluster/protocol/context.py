@@ -127,6 +127,13 @@ class Setup(Struct, frozen=True):
     put_off: tuple[Gap, ...] = ()  # unproven steps that its leader found no way to recheck
     ends_on_an_increment: bool = False  # since its leader's hosts can't finish a fleet's last save
     fleet_planner: FleetPlanner | None = None
+    digest_only: int = 0  # the last step of a replay, whose state nobody needs
+
+    @property
+    def saves_sums_in_lockstep(self) -> bool:
+        """A replay's would need a base of their own if it begins at the run's start."""
+        has_sums = bool(self.full_bytes) and self.settings.checkpoint.saves_sums
+        return has_sums and not self.digest_only
 
     @property
     def last_step(self) -> int:
@@ -144,6 +151,8 @@ class Setup(Struct, frozen=True):
     def release(self, state: RunState, until: int, leaving: bool = False) -> m.Outcome | None:
         """The outcome for a host that is to train up to `until`, unless it should carry on."""
         saved = next((c.step for c in reversed(state.checkpoints) if c not in self.damaged), 0)
+        if 0 < self.digest_only <= state.step and not unproven_steps(state, self.put_off):
+            return m.Outcome(state.step, saved, "until")
         steps = self.steps_in(state)
         last = min(until, steps)
         is_saving = saved == last and not self.ends_on_an_increment and _awaits_a_full_save(state)

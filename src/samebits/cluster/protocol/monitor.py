@@ -91,6 +91,7 @@ class GenerationMonitor:
             self._timing.on_leaving(leavers, min(members[name].deadline for name in leavers))
         self._abandon_if_amended(state)
         self._end_if_the_feed_stops(leavers)
+        tracker.stopped |= tracker.has_replayed
         is_over = tracker.stopped or tracker.halting
         if (
             (is_over and not self._timing.stays_on())

@@ -76,9 +76,7 @@ def choose(
             if resize and _lacks_a_third_judge(placed, state):
                 placed = _on_every_host(setup, placed)
             _require_judges(placed, state)
-            has_chain = (
-                bool(setup.full_bytes and state.latest) and setup.settings.checkpoint.saves_sums
-            )
+            has_chain = bool(state.latest) and setup.saves_sums_in_lockstep
             is_useful = has_chain and setup.has_delay  # which hides the owners' extra work
             if resize and is_useful and (unmoved := _with_same_owners(placed, resize)):
                 return unmoved
@@ -306,10 +304,11 @@ def next_generation(
         state.checks.turns_in_use(step),
         amendments=state.amendments_through(step),
         chain=shortest_chain(state, checkpoint, damaged) if checkpoint else (),
-        saves_sums=bool(setup.full_bytes) and saving.saves_sums,
+        saves_sums=bool(fleet) or setup.saves_sums_in_lockstep,
         saves_at_once=is_owed_a_full_save(state, checkpoint),
         sitting_out=sitting_out,
         spot_checks=not sitting_out or len(machines_in(workers)) >= JUDGES,
+        digest_only=setup.digest_only,
     )
     checked = plan.workers if settings.cluster.spot_checks else []
     named = tuple(logged_host(host, host.name in checked) for host in hosts)

@@ -66,6 +66,7 @@ class GenerationPlan(Struct, frozen=True):
     caller: str = ""  # the host that calls a feed's function
     fleet: int = 0
     shape: Shape | None = None
+    digest_only: int = 0  # the last step of a replay, which is logged but never saved
 
     @property
     def step(self) -> int:

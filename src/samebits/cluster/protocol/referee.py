@@ -166,6 +166,7 @@ class Referee:
             chain=(),
             saves_sums=False,
             saves_at_once=False,
+            digest_only=0,
             until=until,
             cause=recheck.cause,
             turns=self._log.state.checks.turns_in_use(recheck.start),

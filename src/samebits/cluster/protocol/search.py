@@ -157,8 +157,10 @@ def next_recheck(
     steps = steps_in(_rest_of_a_pass(state, gaps, damaged) or gaps)
     first = min(steps)
     starts: dict[int, Checkpoint | None] = {} if state.origin else {0: None}
-    # Logged sums would skip the very steps to check. Only an amendment may have no other start.
-    saved = (state.rechecked, *mended, *state.boundaries, *state.full_checkpoints)
+    # Logged sums would skip the very steps to check. Only an amendment or a replay's origin may
+    # have no other start.
+    origin = (c for c in state.checkpoints if c == state.origin)
+    saved = (state.rechecked, *mended, *origin, *state.boundaries, *state.full_checkpoints)
     starts |= {c.step: c for c in saved if c and c not in damaged}
     amendments = state.amendments_before(first)
     usable = [s for s in starts if s < first and state.amendments_through(s) == amendments]

@@ -87,6 +87,11 @@ class Tracker:
         return Loading.of_all(self._loadings) if whole else None
 
     @property
+    def has_replayed(self) -> bool:
+        """Whether the log has a replay's last step, after which no save is worth waiting for."""
+        return 0 < self.plan.digest_only <= self.committed
+
+    @property
     def longest_step(self) -> float:
         return max(self._step_seconds, default=0.0)
 

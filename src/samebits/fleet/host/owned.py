@@ -37,7 +37,7 @@ Result = TypeVar("Result")
 
 @dataclass
 class Shared:
-    """What all of a host's shards have in common. The last six follow the leader's table."""
+    """What all of a host's shards have in common. From `chain` on, it follows the table."""
 
     spec: Spec
     evaluation: Evaluation
@@ -55,6 +55,7 @@ class Shared:
     unsaved: dict[int, frozenset[int]]  # the missing shards of each full save
     generation: int
     hosts: int
+    digest_only: int = 0
 
 
 class _Stored(NamedTuple):
@@ -329,6 +330,9 @@ class OwnedShard:
         def note(files: Files) -> None:
             self._stored = wanted._replace(files=files)
 
+        if id.step == shared.digest_only:
+            note(())
+            return
         decision = described.decision if described else None
         write = partial(
             shared.writer.write_sums, number, total, id.step, wanted.generation, decision

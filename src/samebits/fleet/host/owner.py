@@ -101,6 +101,7 @@ class Owner:
         if commit.chain != shared.chain.parts:
             shared.chain = self._new_chain(commit.chain)
         shared.commit, shared.decided = commit, table.decided
+        shared.digest_only = table.digest_only
         shared.unsaved = {save.step: frozenset(save.missing) for save in table.saves or ()}
         shared.generation, shared.hosts = table.serial.generation, len(roster.members)
         if (reads := reads_at_once(max(shared.hosts, 1))) != self._reads_at_once:

@@ -58,12 +58,13 @@ class FleetTable:
         has_checks: bool = False,
         part_by_part: bool = False,
         scoring: Scoring | None = None,
+        digest_only: int = 0,
     ) -> None:
         self._leader, self._scoring = leader, scoring or Scoring()
         self.checks = Checks(leader, has_checks)
         self._spec, self._shards = spec, shards_of(spec)
         self._summed = [shard.number for shard in self._shards if shard.uses]
-        self.until = until
+        self.until, self._digest_only = until, digest_only
         self.failure: SamebitsError | None = None
         self._serial = m.Serial(generation, 0)
         self._hosts: dict[str, HostView] = {}
@@ -190,7 +191,7 @@ class FleetTable:
         table = m.Table(self._serial, host.report.number, claims=tuple(host.unseen_claims))
         news = {key: part for key, (at, part) in self._parts.items() if at > host.report.seen}
         conclusions = self.checks.conclusions if name == self._leader else ()
-        return replace(table, conclusions=conclusions, **news)
+        return replace(table, conclusions=conclusions, digest_only=self._digest_only, **news)
 
     def take_whole_step(self, names: Sequence[str], now: float) -> WholeStep | None:
         """The next step, once. Its record has the rows and seconds of these hosts, in order."""
@@ -311,7 +312,7 @@ class FleetTable:
         settled = _all(map(self._status.settled, range(len(self._shards))))
         if settled and not steps.is_vouched:
             steps.vouch([each.hashes for each in settled])
-            if not steps.commit.chain:
+            if self._lacks_a_base():
                 self.begin_save()
             if self._serial.generation == steps.fleet:
                 self._step_began = now
@@ -329,9 +330,13 @@ class FleetTable:
         steps.require_same_sums(summed)
         record = self._scored(steps.decided) if steps.decided.is_scored else steps.record
         ready = _all(self._status.ready(shard, steps.decided) for shard in range(len(self._shards)))
-        if settled and ready and record and steps.commit.chain:
+        if settled and ready and record and not self._lacks_a_base():
             files = tuple(file for _, files in ready for file in files)
             self._whole = [prepared for prepared, _ in ready], WholeStep(record, files)
+
+    def _lacks_a_base(self) -> bool:
+        """For the first increment. A replay of step 1 alone writes none."""
+        return not self._steps.commit.chain and self._digest_only != 1
 
     def _scored(self, decided: m.Decided) -> StepRecord | None:
         """Opens the held-out pass on the masters that owners have now, and awaits its leaves."""

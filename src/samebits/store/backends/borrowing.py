@@ -39,5 +39,11 @@ class _Borrowing:
     def size(self, name: str) -> int | None:
         return self._holder(name).size(name)
 
+    def details(self, folder: str) -> dict[str, tuple[int, float]]:
+        """The lender's times would only show that the run was copied, which changes no file."""
+        if (holder := self._holder(f"{folder}/")) is self._own:
+            return holder.details(folder)
+        return {name: (size, 0.0) for name, (size, _) in holder.details(folder).items()}
+
     def _holder(self, name: str) -> Backend:
         return self._lender if name.startswith(self._prefixes) else self._own

@@ -113,8 +113,11 @@ def kept_for_good(state: RunState) -> set[Checkpoint]:
 
 
 def is_owed_a_full_save(state: RunState, checkpoint: Checkpoint | None) -> bool:
-    """Whether it is an increment that would be kept for good, and its whole chain with it."""
-    if checkpoint is None or not checkpoint.is_increment:
+    """Whether it is an increment that would be kept for good, and its whole chain with it.
+
+    A replay only borrows its origin, so that takes no room.
+    """
+    if checkpoint is None or not checkpoint.is_increment or checkpoint == state.origin:
         return False
     return checkpoint in kept_for_good(settled(state))
 

@@ -129,6 +129,7 @@ class Start(Struct, frozen=True, tag="start"):
 
     `spec` and `sources` are the hashes of two files, which can be too large to repeat in states.
     The `doubted` hostnames were barred or suspected in the parent, and others on `probation`.
+    A replay's scratch run may start from another run's increment, which is built on that `chain`.
     """
 
     spec: Hash
@@ -138,6 +139,7 @@ class Start(Struct, frozen=True, tag="start"):
     descent: Descent | None = None
     doubted: tuple[str, ...] | UnsetType = UNSET
     probation: tuple[str, ...] | UnsetType = UNSET
+    chain: tuple[Checkpoint, ...] | UnsetType = UNSET
 
 
 class Retention(Struct, frozen=True):

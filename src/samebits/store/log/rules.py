@@ -54,7 +54,8 @@ def _fold(state: RunState, entry: Entry) -> RunState:
         case Start(origin=Checkpoint(step=step) as origin):
             if entry.doubted or entry.probation:
                 state = replace(state, rechecks=_inherited(entry, step))
-            return replace(state, start=entry, step=step, position=step, checkpoints=(origin,))
+            state = replace(state, checkpoints=(origin,), needed=entry.chain or ())
+            return replace(state, start=entry, step=step, position=step)
         case Generation():
             state = _begin(settled(state), entry)
             return replace(state, elections=(*state.elections, state.entries - 1)[-ELECTIONS_KEPT:])

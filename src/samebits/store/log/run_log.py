@@ -216,6 +216,7 @@ class RunLog:
         descent: Descent | None = None,
         doubted: tuple[str, ...] = (),
         probation: tuple[str, ...] = (),
+        chain: tuple[Checkpoint, ...] = (),
     ) -> bool:
         """Starts the run. False means that it has a start already, which `state` now shows."""
         # Listed first: a run that starts meanwhile has a log before it has a checkpoint.
@@ -234,7 +235,8 @@ class RunLog:
         )
         spec_hash = write_by_hash(self.store, "specs", spec)
         machines = doubted or msgspec.UNSET, probation or msgspec.UNSET
-        if self.append(Start(spec_hash, hint, parent, origin, descent, *machines)):
+        start = Start(spec_hash, hint, parent, origin, descent, *machines, chain or msgspec.UNSET)
+        if self.append(start):
             return True
         self.refresh()
         return False

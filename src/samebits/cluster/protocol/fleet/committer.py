@@ -108,6 +108,8 @@ class FleetCommitter(BaseCommitter):
     def _on_logged(self, entry: Steps) -> None:
         self._steps = None
         self._on_steps(entry)
+        if self.tracker.has_replayed:
+            self.tracker.taken = None
 
     def _on_increment(self) -> None:
         self.tracker.on_increment(committed_chain(self._log.state))

@@ -74,6 +74,7 @@ class FleetTracker(Tracker):
             has_checks=bool(cluster.spot_checks) and plan.layout.get("isa") != ORACLE,
             part_by_part=part_by_part,
             scoring=Scoring(plan.evaluation, fleet.held_out_rows),
+            digest_only=plan.digest_only,
         )
         self.chain = plan.chain
         self.taken: WholeStep | None = None
@@ -123,7 +124,7 @@ class FleetTracker(Tracker):
     @property
     def stopped(self) -> bool:
         is_saving = any(save.is_owed for save in self._saves.values())
-        return self.stopping and not (self.to_check or is_saving)
+        return self.has_replayed or (self.stopping and not (self.to_check or is_saving))
 
     def in_touch(self, pong: m.Pong) -> bool:
         return pong.generation == self.plan.generation
@@ -176,7 +177,7 @@ class FleetTracker(Tracker):
             self._was_ready = True
             self.saved_at = self.stepped_at = now
             self.time_kept.on_ready(now)
-            if not self.chain:  # The table has begun to save the initial state.
+            if not self.chain and self.table.is_saving:  # the initial state
                 self._saves[0] = _Save(now, interim=True)
             elif self.plan.saves_at_once or self.is_broken:
                 self._begin_save(is_owed=self.is_broken)
