@@ -11,7 +11,6 @@ import pytest
 
 import samebits
 from samebits import Refused
-from samebits.store import open_store
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command, contents, rewrite, with_step
 from tests.store.writer import flip
