@@ -2,6 +2,7 @@
 #include "check.h"
 #include "differences.h"
 #include "exponents.h"
+#include "lost_pages.h"
 #include "processor.h"
 #include "thread_pool.h"
 
@@ -275,6 +276,12 @@ static PyObject *word_wait(PyObject *module, PyObject *args) {
     return PyLong_FromUnsignedLong(atomic_load(word));
 }
 
+static PyObject *guard_files(PyObject *module, PyObject *args) {
+    Py_buffer table; // never released, since the handler reads it
+    if (!PyArg_ParseTuple(args, "w*", &table)) return NULL;
+    return guard_mappings(table.buf) ? PyErr_SetFromErrno(PyExc_OSError) : Py_NewRef(Py_None);
+}
+
 static PyMethodDef functions[] = {
     {"bind", bind_kernel, METH_VARARGS, "bind(name, arrays, integers, reals): a kernel's call."},
     {"instruction_sets", instruction_sets, METH_NOARGS, "Those that this processor has."},
@@ -294,6 +301,7 @@ static PyMethodDef functions[] = {
     {"wait", word_wait, METH_VARARGS,
      "wait(words, index, old, spins, timeout): spins, then sleeps, while the word is `old`. "
      "Returns the word, which may still be `old`."},
+    {"guard_mappings", guard_files, METH_VARARGS, "guard_mappings(table): see lost_pages.h."},
     {"pack_differences", differences_pack, METH_VARARGS,
      "pack_differences(old, new, codes, low, high): the number of escapes."},
     {"add_differences", differences_add, METH_VARARGS,

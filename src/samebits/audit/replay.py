@@ -42,6 +42,12 @@ from samebits.store.log.settling import open_settled, with_lasting_head
 from samebits.system import machine
 from samebits.text import printable
 
+_STARTS_EARLIER = (
+    "The run's job may be alive and delete its latest checkpoints, so this starts from one that "
+    "is kept for good. If you have ended the job, wait until `samebits status` says that it is "
+    "down, and use a new --scratch."
+)
+
 
 def replay(
     run: Run,
@@ -102,12 +108,15 @@ def replay(
         is_down = request.is_down
     first, last = _range(log, first, last)
     stretches = list(stretches_of(log, records, first, last, parents))
-    among = None
+    among, tell = None, on_event or ignore_notice
     eras = [era_after(stretch.log, stretch.amendments) for stretch in stretches]
     in_range = eras
     for stretch in stretches:  # A sample depends only on the log, so that it can be drawn again.
         if sample or (shared and not (is_down and stretch.log is log)):
+            starts = stretch.starts()[:1]
             forget_passing_checkpoints(stretch.log)
+            if not sample and starts != stretch.starts()[:1]:
+                tell(Notice(_STARTS_EARLIER))
     if sample and seed:
         pieces = [piece for stretch in stretches for piece in stretch.between_checkpoints()]
         stretches, among = sample_of(pieces, sample, seed), len(pieces)
@@ -122,7 +131,6 @@ def replay(
             on_step(record)
         equal[record.step] = record
 
-    tell = on_event or ignore_notice
     difference = None
     other_rows: list[Refused] = []  # Only computing the steps shows whether they read those.
     bring = partial(

@@ -1,5 +1,9 @@
 """A state in a file is a cache. If the disk changes it, only its owner has more to do."""
 
+import os
+from contextlib import suppress
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -79,3 +83,36 @@ def test_a_disk_that_changes_every_file_is_given_up_or_else_its_host(
         else:
             with pytest.raises(Unavailable, match="TMPDIR"):
                 fleet.go_on()
+
+
+def empty_the_file_of(state):
+    """Its pages then fault, as those do that a disk can't read."""
+    place = f"{state.data.ctypes.data:x}-"
+    (line,) = (x for x in Path("/proc/self/maps").read_text().splitlines() if x.startswith(place))
+    for link in Path("/proc/self/fd").iterdir():
+        with suppress(OSError):
+            if link.stat().st_ino == int(line.split()[4]):
+                os.truncate(link, 0)
+
+
+def test_a_state_whose_file_is_emptied_is_rebuilt(fleet):
+    empty_the_file_of(fleet.held(matrix().number)._state)
+    with pytest.warns(UserWarning, match="local disk"):
+        fleet.go_on()
+    fleet.finish_saves()
+    check_every_checkpoint(fleet)
+
+
+def test_a_state_whose_file_is_emptied_before_its_checksums_gets_no_hash(fleet, monkeypatch):
+    def fill(state, write, real=State.fill):
+        def write_and_lose(index, arrays):
+            write(index, arrays)
+            if state.shard.number == matrix().number and not lost:
+                lost.append(empty_the_file_of(state))
+
+        return real(state, write_and_lose)
+
+    lost = []
+    monkeypatch.setattr(State, "fill", fill)
+    with pytest.warns(UserWarning, match="local disk"):
+        fleet.go_on()

@@ -13,6 +13,7 @@ from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.fleet.host.coded_sums import CodedSums
 from samebits.system import disk_arrays, local_disk, machine, pages, recycling
+from samebits.system.lost_pages import LostPages
 
 LEAST_FILE_BYTES = 1 << 20
 DISK_SECONDS = 1.0  # for spooled frames to make room
@@ -37,6 +38,7 @@ class Memory:
         # One operation on a dict needs no lock.
         self._in_memory: dict[int, int] = {}
         self._in_files: dict[int, int] = {}
+        self._lost_pages: dict[int, LostPages] = {}
         self._overdue: Future[Array] | None = None
         self._borrowing = threading.Lock()
         self.trusts_the_disk = True
@@ -48,6 +50,10 @@ class Memory:
     def is_a_file(self, array: Array) -> bool:
         """For what `empty` returned."""
         return id(array.base) in self._in_files
+
+    def has_lost_a_page(self, array: Array) -> bool:
+        """Whether its file has failed a read or a write, so that some of it is now zeros."""
+        return self.is_a_file(array) and self._lost_pages[id(array.base)].any
 
     def sums(self, shape: tuple[int, ...]) -> Sums:
         nbytes = 4 * math.prod(shape)
@@ -67,6 +73,8 @@ class Memory:
             with suppress(Refused):  # Without room on a disk, memory is the only hope.
                 if (array := self._in_a_file(nbytes)) is None:
                     break
+                self._lost_pages[key := id(array.base)] = LostPages(array)
+                weakref.finalize(array.base, self._lost_pages.pop, key)
                 return _counted(array, self._in_files)
         return _counted(recycling.empty(nbytes)[:], self._in_memory)
 

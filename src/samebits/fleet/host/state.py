@@ -83,6 +83,14 @@ class State:
 
     def fill(self, write: Callable[[int, list[Array]], None]) -> "State":
         """Has `write` give each stretch its values, and takes its hashes while it is in cache."""
+        try:
+            self._fill(write)
+        finally:
+            if self._memory.has_lost_a_page(self.data):  # Its checksums may be of those zeros.
+                raise self._changed("")
+        return self
+
+    def _fill(self, write: Callable[[int, list[Array]], None]) -> None:
         total = digest.add([])
         hashers = [hashes.WeightsHasher() for _ in range(self._spec.open_steps * self._is_hashed)]
         for index, stretch in enumerate(self.stretches):
@@ -96,7 +104,6 @@ class State:
         if hashers:
             read = tuple(x.finish(self.quanta(later)) for later, x in enumerate(hashers))
             self.hashes = Hashes(total.tobytes(), read)
-        return self
 
     def seal(self) -> "State":
         """`fill`, for arrays that have their values already."""

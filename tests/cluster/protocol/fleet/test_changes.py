@@ -161,6 +161,14 @@ def test_a_host_whose_ranks_hang_is_left_out_though_it_holds_up_no_step(place):
     assert (fleets(world), restarted(world)) == ([1], set())
 
 
+def test_a_load_of_many_watchdogs_makes_no_host_a_laggard():
+    world = a_fleet(watchdog=10.0)
+    world.acquire_seconds = 40.0
+    hosts = world.launch(4, joining=True)
+    go_on(world, 3, seconds=100)
+    assert not any("left out" in notices(host) for host in hosts)
+
+
 def test_a_leader_with_too_little_memory_lets_another_lead():
     world = a_fleet()
     hosts = world.launch(4, joining=True)

@@ -176,6 +176,7 @@ class FleetTracker(Tracker):
         if self.table.is_ready and not self._was_ready:
             self._was_ready = True
             self.saved_at = self.stepped_at = now
+            self._able_at.clear()  # No host could compute a leaf during the load.
             self.time_kept.on_ready(now)
             if not self.chain and self.table.is_saving:  # the initial state
                 self._saves[0] = _Save(now, interim=True)
