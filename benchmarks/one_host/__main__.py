@@ -97,10 +97,13 @@ class Run:
         leader, others = self._leader, self._others
         if has_leaf and step == 1:
             self._wait("leaf 1, until it sends", lambda: others.frame_bytes)
-        for each in step, step + 1:
+        opens = step + self._spec.open_steps  # with this step's commit
+        if has_leaf and step > 1 and not self._spec.train.delay:
+            leader.publish(leaves_of=[step])
+        for each in range(step, opens):
             leaves = range(1, self._spec.leaves(each))
             others.send_frames(try_of(each), leaves, leader.tenures, _frame_bytes(each))
-        self._wait(f"frames of steps {step} and {step + 1}")
+        self._wait(f"frames through step {opens - 1}")
         if has_leaf:
             self._wait(f"leaf {step}", lambda: leader.result(step))
             click.echo(f"  its passes took {leader.result(step).seconds:.1f} s")
@@ -113,7 +116,7 @@ class Run:
             self._wait("the rest of the first save", lambda: leader.all_have(m.Written, 0))
         leader.chain, leader.saves = chain, [step]
         leader.vouch(m.Prepared, step)
-        others.fetch([*leader.tenures], step + 2, step + 1, len(others.members))
+        others.fetch([*leader.tenures], opens, opens - 1, len(others.members))
         self._wait(f"commit {step}, differences")
 
     def lose(self, owners: list[str], handed: list[int]) -> None:

@@ -99,7 +99,8 @@ class Leader:
             return m.OpenStep(try_of(number), attempt(self._spec, number), weights)
 
         states = [hashes.of_state(ours[x].digest) if x in ours else b"" for x in self._numbered()]
-        self._commit = m.Commit(step, self.chain, tuple(states), (open_step(0), open_step(1)))
+        opened = tuple(map(open_step, range(self._spec.open_steps)))
+        self._commit = m.Commit(step, self.chain, tuple(states), opened)
         self.publish()
 
     def unvouch(self) -> None:

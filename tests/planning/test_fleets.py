@@ -45,6 +45,16 @@ def test_a_fleet_loses_less_to_a_preemption_and_its_replay_takes_the_same_step(m
     assert fleet.stretch.seconds == pytest.approx(fleet.stretch.steps * fleet.now.step_seconds)
 
 
+def test_without_the_delay_a_step_waits_for_its_last_round_of_leaves(monkeypatch):
+    def seconds(batch, delay):
+        keys = FLEET | {"train.batch": batch, "train.leaf_rows": 1, "train.delay": delay}
+        return plan(keys, ranks=1).now.step_seconds
+
+    switch.turn_on(monkeypatch.setattr)
+    waits = [seconds(batch, delay=0) - seconds(batch, delay=1) for batch in (4, 5)]
+    assert 0 < waits[0] <= waits[1] * 1.001 and waits[1] < seconds(1, delay=0)
+
+
 def test_every_reason_is_given_and_the_named_leaf_is_the_least_that_pays(monkeypatch):
     why = plan({}, overrides={"trace.first": 8}).now.why_no_fleet
     assert all(words in why for words in ("train.gradients", "trace.first", "leaf_rows"))

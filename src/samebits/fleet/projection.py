@@ -1,5 +1,6 @@
 """How long `plan` expects the fleet's step to take. journal/planning-a-fleet.md has the fit."""
 
+import math
 from collections.abc import Sequence
 from statistics import fmean
 
@@ -39,9 +40,12 @@ def expected_step(
     muon = COST_OF_MUON * sum(map(newton_schulz.flops, shapes)) / (a_core * cores * hosts)
     sent = traffic(spec, hosts, leaves)
     compute, beside = leaf * leaves / hosts, muon + sent * CORE_SECONDS_A_BYTE / cores
-    # Two steps are open at once, so with few leaves they last one leaf and its update together.
-    chain = leaf * shape.replicas + beside + sent * byte
-    total = max((compute + beside) / BUSY, sent * byte, chain / 2)
+    total, a_round = max((compute + beside) / BUSY, sent * byte), leaf * shape.replicas
+    if spec.train.delay:  # With few leaves, two steps last one leaf and its update together.
+        total = max(total, (a_round + beside + sent * byte) / 2)
+    else:  # All wait for the last leaf, and then for the new weights. No real run has tested this.
+        rounds = math.ceil(leaves / (hosts * shape.replicas))
+        total += max(rounds * a_round - compute, a_round / 2) + traffic(spec, hosts, 0) * byte
     return StepSeconds(compute, sent * byte, total, muon)
 
 
