@@ -48,7 +48,7 @@ def test_a_fleet_loses_less_to_a_preemption_and_its_replay_takes_the_same_step(m
 def test_without_the_delay_a_step_waits_for_its_last_round_of_leaves(monkeypatch):
     def seconds(batch, delay):
         keys = FLEET | {"train.batch": batch, "train.leaf_rows": 1, "train.delay": delay}
-        return plan(keys, ranks=1).now.step_seconds
+        return plan(keys).now.step_seconds
 
     switch.turn_on(monkeypatch.setattr)
     waits = [seconds(batch, delay=0) - seconds(batch, delay=1) for batch in (4, 5)]
