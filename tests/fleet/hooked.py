@@ -23,8 +23,11 @@ from samebits.cli import main
 from samebits.cluster.host import launch
 from samebits.fleet import choice
 from samebits.fleet.compute.rank import ComputeRank
+from samebits.fleet.compute.stream import Stream
 from samebits.fleet.host.outbox import Outbox
+from samebits.fleet.host.passes import Passes
 from samebits.fleet.host.weights import WorkingCopies
+from samebits.fleet.table import leaves
 from samebits.job import Job
 from samebits.system.local_disk import SpillFile
 from samebits.transport.addresses import address_of
@@ -65,6 +68,33 @@ def install(traps):
             payload[0] ^= 1
         real(outbox, parcel, frame, payload)
 
+    def take(passes, claim, real=Passes._take):
+        """With the file `overlap`, a backup of the next parcel's first leaf precedes each."""
+        if claim.count > 1:
+            (traps / "a parcel").touch()
+            if (traps / "overlap").exists():
+                real(passes, replace(claim, leaf=claim.leaf + claim.count, count=1))
+        real(passes, claim)
+
+    def lose(outbox, kept, real=Outbox._lose):
+        (traps / "a parcel was lost").touch()
+        real(outbox, kept)
+
+    def begin_leaf(stream, order, *more, real=Stream.begin_leaf):
+        """With the file `linger`, a host stays in the middle of a parcel until that is cut."""
+        while order.earlier and not order.is_last and own("linger").exists():
+            own("lingers").touch()
+            time.sleep(0.01)
+        real(stream, order, *more)
+
+    def cut_short(passes, real=Passes.cut_short):
+        real(passes)
+        takes("linger")
+
+    def send_sums(stream, real=Stream.send_sums):
+        own("cut short").touch()
+        real(stream)
+
     def append(file, data, real=SpillFile.append):
         fault = (traps / "disk").read_text() if (traps / "disk").exists() else ""
         (traps / "disk was used").touch()
@@ -90,6 +120,8 @@ def install(traps):
     hooked.install(traps)
     if not (traps / "lockstep").exists():
         switch.turn_on()
+    if (traps / "no backups").exists():
+        leaves.LATE = leaves.OVERDUE = 1e9
     if (traps / "capped sums").exists():  # as release 0.6.0 began its runs
         Job.hold_out = hold_out
     # A notice starts a thread, so the hosts would be new interpreters, without these hooks.
@@ -98,7 +130,8 @@ def install(traps):
         launch.damage_at_the_end = lambda *_: {}
     choice.choose_shape, WorkingCopies.begin_reading = choose_shape, begin_reading
     Outbox.add, SpillFile.append, Peers._tick = add, append, tick
-    ComputeRank._score = score
+    ComputeRank._score, Passes._take, Outbox._lose = score, take, lose
+    Stream.begin_leaf, Stream.send_sums, Passes.cut_short = begin_leaf, send_sums, cut_short
 
 
 if __name__ == "__main__":

@@ -15,7 +15,9 @@ FEWEST, MOST, ROUNDS = 3, 5, 14
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("seed", "recipe"), [(0, ()), (1, ()), (2, ()), (4, UNDELAYED)])
+@pytest.mark.parametrize(
+    ("seed", "recipe"), [(0, ()), (1, ()), (2, ()), (4, UNDELAYED), (5, ("train.batch=32",))]
+)
 def test_every_step_has_the_references_digest(run, seed, recipe):
     random = Random(seed)
     run.overrides += (*recipe, "model.tied=true", "train.precision=int8")

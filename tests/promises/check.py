@@ -17,6 +17,7 @@ AIMS = {"tight_saves": "spilled shards", "held_directions": "held directions"}
 AIMS |= {"stateless_joiners": "stateless joiners", "old_authors": "old authors"}
 AIMS |= {"skipped_padding": "short passes", "slow_backups": "outrun backups"}
 AIMS |= {"poisoned_pages": "poisoned pages", "spoilt_differences": "early differences"}
+AIMS |= {"parcels": "parcels"}
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 MISSED = r"This host missed the steps after (\d+) and before (\d+)"

@@ -20,6 +20,7 @@ SLOW_LEAF_SECONDS, SLOW_UPDATE_SECONDS = 6.0, 7.0
 ALL_UPDATES_SECONDS = 16.0  # of a step, on one host
 SLOW_OWNER = 3  # times as slow
 TERMS_A_LEAF = 25
+WITH_A_SUM, OVERTAKEN, OVERTAKEN_SECONDS = 0.8, 0.05, 2.0
 SPOILT = 0.1  # of early differences
 POISON, RECYCLED_BYTES = 0x4B, 64 << 20
 SHARD_SECONDS, BACKUP_SECONDS = 0.2, 1.5
@@ -155,6 +156,26 @@ def lean_shapes(config):
     _count_calls(SavedTotals, "write", "saved totals", config)
 
 
+def parcels(config):
+    """A fleet has many leaves. Some hosts lack a sum, and some parcels are overtaken by backups."""
+    from samebits.fleet import choice
+    from samebits.fleet.compute.stream import Stream
+    from samebits.fleet.host.outbox import Outbox
+
+    def choose_shape(*arguments, real=choice.choose_shape):
+        return replace(real(*arguments), has_sum=random.random() < WITH_A_SUM)
+
+    def begin_leaf(stream, order, *more, real=Stream.begin_leaf):
+        if order.earlier and order.is_last:
+            _note_reached("parcels", config)
+            time.sleep(OVERTAKEN_SECONDS * (random.random() < OVERTAKEN))
+        real(stream, order, *more)
+
+    choice.choose_shape, Stream.begin_leaf = choose_shape, begin_leaf
+    _count_calls(Stream, "send_sums", "parcels cut short", config)
+    _count_calls(Outbox, "_lose", "lost parcels", config)
+
+
 def poisoned_pages(config):
     """A host recycles small arrays too, and overwrites each as it is freed.
 
@@ -168,8 +189,7 @@ def poisoned_pages(config):
 
     def keep(_, real=recycling.keep):
         real(RECYCLED_BYTES)
-        with Path(config).with_name("reached").open("a") as file:
-            file.write("poisoned pages\n")
+        _note_reached("poisoned pages", config)
 
     mock.patch.multiple(recycling, LEAST_BYTES=4096, _give_back=give_back, keep=keep).start()
 
@@ -334,12 +354,16 @@ def shaky_mount(config):
         setattr(Directory, name, partialmethod(call_shakily, getattr(Directory, name)))
 
 
+def _note_reached(mechanism, config):
+    with Path(config).with_name("reached").open("a") as file:
+        file.write(f"{mechanism}\n")
+
+
 def _count_calls(kind, method, mechanism, config):
     original = getattr(kind, method)
 
     def counted(*arguments):
-        with Path(config).with_name("reached").open("a") as file:
-            file.write(f"{mechanism}\n")
+        _note_reached(mechanism, config)
         return original(*arguments)
 
     setattr(kind, method, counted)

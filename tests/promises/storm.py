@@ -39,13 +39,14 @@ PLANTED = ("long_steps", "very_long_steps", "upload_turns")
 PLANTED += ("tight_saves", "held_directions", "shaky_mount", "stateless_joiners")
 PLANTED += ("old_authors", "forgotten_hosts", "skipped_padding", "long_evaluations")
 PLANTED += ("lean_shapes", "wrong_clocks", "dear_updates", "slow_store", "unhurried")
-PLANTED += ("poisoned_pages", "spoilt_differences")
+PLANTED += ("poisoned_pages", "spoilt_differences", "parcels")
 CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
 CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups", "two_stages", "unequal_hosts")
 CONDITIONS += ("int8_max",)
 EDITS = {
     "int8_full": ('precision = ".*"', 'precision = "int8-full"'),
     "int8_max": ('precision = ".*"', 'precision = "int8-max"'),
+    "parcels": (r"(?m)^batch = \d+", "batch = 37"),
 }
 MEMBERS = ("host", "twin", "bad", "finisher", "misfit", "small")
 PROBES = {

@@ -28,7 +28,8 @@ def flip_a_weight(file):
         kill(*sorted(session(os.getsid(0)), key=os.getpid().__eq__))
 
     def run_leaf(rank, order, real=ComputeRank._run):
-        leaf.update(copy=rank._copies[order.copy], calls=count(), due=illness(file))
+        due = order.is_last and illness(file)  # Only that leaf of a parcel makes frames.
+        leaf.update(copy=rank._copies[order.copy], calls=count(), due=due)
         result = real(rank, order)
         if result and leaf["due"]:
             time.sleep(10 * CALL_SECONDS)

@@ -13,6 +13,7 @@ from samebits.fleet.compute.replicas import MOST_WAITING_BYTES
 from samebits.fleet.host.fetches import WINDOW_BYTES
 from samebits.fleet.host.memory import CODED_TOTALS, PLAIN_TOTAL
 from samebits.fleet.shape import MOST_DISK_BYTES, Shape
+from samebits.fleet.table.leaves import PARCEL_SHARE
 from samebits.layout.layout import HostShape, Layout
 from samebits.optim import matrices, newton_schulz, optimizer
 from samebits.optim.state_shards import shards_of
@@ -41,7 +42,9 @@ class Memory(NamedTuple):
 
     weights: int
     activations: int
-    streaming: int  # the ranks' rounded terms, and their codes on the way to the spool
+    streaming: (
+        int  # the ranks' rounded terms, any sums of them, and their codes on the way to the spool
+    )
     attention: int  # its spooled results
     owner: int  # states and totals
     update: int  # scratch for the largest shard's, or after a commit for the weights that arrive
@@ -65,6 +68,7 @@ def choose_shape(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) 
         for shape in _leaner(ranks, sizes, host, wishes):
             if room(shape) >= 0:
                 shape = shape if wishes.recompute else _recomputing_less(shape, room)
+                shape = _with_a_sum(shape, sizes, room)
                 return _with_disk(_with_spare(shape, sizes, room(shape)), sizes, host)
     raise NoMemory(
         f"The job doesn't fit in memory without stages. Each of {hosts} hosts needs "
@@ -142,12 +146,24 @@ def _recomputing_less(shape: Shape, room: Callable[[Shape], int]) -> Shape:
     return shape
 
 
+def _with_a_sum(shape: Shape, sizes: "_Sizes", room: Callable[[Shape], int]) -> Shape:
+    """If parcels would have several leaves, and nothing but older frames must go to the disk."""
+    more = replace(
+        shape,
+        has_sum=True,
+        attention_bytes=sizes.all_results(shape),
+        owner_bytes=max(shape.owner_bytes, sizes.owner),
+        spool_bytes=max(shape.spool_bytes, sizes.frames_of_a_parcel),
+    )
+    pays = PARCEL_SHARE * sizes.leaves_a_host >= 2 * shape.replicas
+    return more if pays and room(more) >= 0 else shape
+
+
 def _with_spare(shape: Shape, sizes: "_Sizes", room: int) -> Shape:
     """Memory that is left keeps things off the disk, first those that would go there most often."""
     spare = room - room // overhead.PAGE_TABLES - 1
-    all_results = sum(sizes.attention) * shape.replicas if shape.recompute >= 1 else 0
     for field, wanted, share in (
-        ("attention_bytes", all_results, 1.0),
+        ("attention_bytes", sizes.all_results(shape), 1.0),
         ("owner_bytes", sizes.owner, 1.0),
         ("owner_bytes", sizes.owner_of_survivors, 0.5),
         ("spool_bytes", sizes.spool, 1.0),
@@ -178,6 +194,9 @@ class _Sizes:
         trainable = [info for info in graph.parameters if info.trainable]
         self._all_weights, self._trained_weights = map(copy_bytes, (graph.parameters, trainable))
         values = sum(shard.size for shard in shards)
+        self._terms = sum(shard.size * len(shard.uses) for shard in shards)
+        self.frames_of_a_parcel = int(CODED_BYTES * values)
+        self.leaves_a_host = graph.leaves / hosts
         self._largest = max(shard.size for shard in shards)
 
         def owned(hosts: int) -> float:
@@ -202,6 +221,10 @@ class _Sizes:
         # For a lone host's frames of all open steps. A run's first ones are several times larger.
         self.spool = max(spec.open_steps * graph.leaves * 4 * values, self.least_spool)
 
+    def all_results(self, shape: Shape) -> int:
+        """The bytes of attention's results that would be recomputed."""
+        return sum(self.attention) * shape.replicas if shape.recompute >= 1 else 0
+
     def capacity(self, nbytes: int) -> int | None:
         """The values that an owner can hold in so many bytes, unless that is all of them."""
         fitting = self._all_values * nbytes // self._least_of_all
@@ -213,11 +236,12 @@ class _Sizes:
         rounding = 4 * sum(scratch_values(graph, shape.tp))
         waiting = min(MOST_WAITING_BYTES, self._trained_weights)
         waiting += shape.replicas * (self._largest + self._looked_up())
+        sums = shape.has_sum * shape.replicas * 4 * self._terms
         fetched = min(WINDOW_BYTES, self._trained_weights)
         tensors = Memory(
             weights=self._all_weights + (shape.copies - 1) * self._trained_weights,
             activations=shape.ranks * own + shape.replicas * shared,
-            streaming=shape.ranks * (rounding + RING_BYTES) + waiting,
+            streaming=shape.ranks * (rounding + RING_BYTES) + sums + waiting,
             attention=shape.attention_bytes,
             owner=shape.owner_bytes,
             update=max(PREPARING_BYTES * self._largest + self._muon, fetched),

@@ -134,11 +134,16 @@ class Save(Struct, frozen=True):
 
 
 class Claim(Struct, frozen=True, array_like=True):
-    """A leaf that a host is to compute."""
+    """A parcel that a host is to compute: `count` leaves from this `leaf` on, sent as one sum."""
 
     serial: Serial
     id: TryId
     leaf: int
+    count: int = 1
+
+    @property
+    def leaves(self) -> range:
+        return range(self.leaf, self.leaf + self.count)
 
 
 class Conclusion(Struct, frozen=True, array_like=True):
@@ -156,6 +161,7 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
 
     The leader has `heard` the host's report of that number. `claims` has those that are news.
     Files are named for the generation of `serial`, so a new leader needs them written again.
+    A host that `is_leaving` cuts its parcels short.
     The step that is `digest_only` ends a replay, so it gets no increment.
     """
 
@@ -167,6 +173,7 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
     saves: tuple[Save, ...] | None = None
     claims: tuple[Claim, ...] = ()
     conclusions: tuple[Conclusion, ...] = ()
+    is_leaving: bool = False
     digest_only: int = 0
 
     def after(self, last: "Table") -> "Table":
@@ -267,15 +274,17 @@ class LeafResult(Struct, frozen=True, array_like=True):
 
 
 class Leaf(Struct, frozen=True, array_like=True):
-    """A claimed leaf of an open try. It has no `result` until its passes have ended.
+    """A claimed leaf of an open try. It has no `result` until its parcel's passes have ended.
 
-    While it is `coming`, the host will bring every frame of it to any owner that lacks one.
+    While it is `coming`, the host will bring every frame of it to any owner that lacks one. It is
+    `among` so many in its parcel.
     """
 
     id: TryId
     leaf: int
     coming: bool = True
     result: LeafResult | None = None
+    among: int = 1
 
 
 class Checked(Struct, frozen=True, omit_defaults=True):
@@ -301,9 +310,10 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
 
     `facts` has those that changed after the report that the table's leader had heard, and a leader
     that has heard none gets the last `roster` and `commit` too. The host has `room` for so many
-    more leaves, of the steps that it is `ready` for. Its transfers with the `stalled` hosts don't
+    more parcels, of the steps that it is `ready` for. Its transfers with the `stalled` hosts don't
     move. `moves` grows whenever its work on a shard gets on, as by a file or an update. It
-    can own a `capacity` of so many values, or with None all shards.
+    can own a `capacity` of so many values, or with None all shards. So many of its replicas have
+    `sums`, for parcels of several leaves.
     """
 
     number: int
@@ -318,6 +328,7 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     commit: Commit | None = None
     checked: Checked = Checked()
     capacity: int | None = None
+    sums: int = 0
 
 
 class Differed(Struct, frozen=True, tag=True):

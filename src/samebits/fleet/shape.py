@@ -11,7 +11,8 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     """A host has so many `replicas`, each of `tp` compute ranks with so many `threads`.
 
     They share one or two working `copies`. `recompute` is as in `runtime.recomputed_blocks`.
-    A rank makes up to so many `shortened` programs, for rows with padding.
+    A rank makes up to so many `shortened` programs, for rows with padding. A replica that
+    `has_sum` can add up a parcel of several leaves before it codes them.
 
     Three things have so many bytes of memory, and beyond that use the disk: frames that wait in
     the spool, an owner's states and totals, and the results of attention that would be recomputed.
@@ -32,6 +33,7 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     shortened: int = MOST_SHORTENED
     isa: str | None = None
     capacity: int | None = None
+    has_sum: bool = False
 
     @property
     def ranks(self) -> int:

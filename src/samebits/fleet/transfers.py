@@ -49,6 +49,7 @@ class Frame(Struct, frozen=True, tag=True):
 class Deliver(Struct, frozen=True, tag=True):
     """`Done` means that the owner of that tenure will never need this frame again.
 
+    The answer is `Lacking` if its total has some of the terms, so that the frame will never fit.
     It `is_at_risk` if its sender lacks the room to keep its frames until their commit.
     """
 

@@ -23,11 +23,12 @@ from tests.fleet.table.toy_hosts import TERM_FLAGS, ToyHost
 from tests.training.harness import job_of, llama
 
 TICK, LEAVES = 0.05, 4
+MANY_LEAVES, QUICKER = 24, 1 / 6  # for parcels
 
 
 @cache
-def toy_spec(delay=1):
-    train = {"steps": 10**6, "batch": LEAVES, "leaf_rows": 1, "gradients": "integer"}
+def toy_spec(delay=1, leaves=LEAVES):
+    train = {"steps": 10**6, "batch": leaves, "leaf_rows": 1, "gradients": "integer"}
     return job_of(*llama(), Optimizer(kind="muon"), delay=delay, **train).spec
 
 
@@ -50,13 +51,14 @@ def hashes_of(shard, step, blocks, open_steps):
 class FleetRanks(Ranks):
     """Fails as other ranks do. It is also the `world` of its `ToyHost`."""
 
-    leaves = LEAVES
-
     def __init__(self, host, plan, index, orders):
         super().__init__(host, plan, index, orders)
         self.shards, self.passes, self.acquisitions = toy_shards(), [], self.world.acquisitions
         self.senders = self.world.promises.senders.setdefault(plan.fleet, {})
-        self.toy = OwningHost(self, host.name, self.world.step_seconds / 2, self.world.spools)
+        self.leaves = self.world.fleet_planner.leaves
+        leaf_seconds = self.world.step_seconds / 2 * (1 if self.leaves == LEAVES else QUICKER)
+        self.toy = OwningHost(self, host.name, leaf_seconds, self.world.spools)
+        self.toy.has_sum = self.leaves > LEAVES and int(host.name[1:]) % 4 != 3
         self.toy._has_weights_at = self.now + self.world.start_seconds
         self.has_started = self.differs = False
         self.confirmed, self._last, self._report_at = (), None, 0.0
@@ -255,7 +257,7 @@ class OwningHost(ToyHost):
     def _facts(self, shard, owned):
         about, generation = (shard, owned.tenure), self.table.serial.generation
         for id, leaves in owned.totals.items():
-            yield m.Added(*about, id, bytes([sum(1 << leaf for leaf in leaves)]))
+            yield m.Added(*about, id, sum(1 << leaf for leaf in leaves).to_bytes(4, "little"))
         if owned.step is None:
             return
         state = tuple(owned.states[owned.step].items())

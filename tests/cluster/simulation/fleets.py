@@ -6,7 +6,7 @@ Besides the promises, at every entry of the log:
 2. No owner applies a step before its increment is committed.
 3. No frame outlives a void, a rewind or an amendment.
 
-To see one: python -m tests.cluster.simulation.fleets KIND SEED [DELAY]
+To see one: python -m tests.cluster.simulation.fleets KIND SEED [DELAY [LEAVES]]
 """
 
 import sys
@@ -33,8 +33,8 @@ KINDS = {
 class ToyPlanner:
     """The hosts that are `too_small` have no room for the job. The others get one `shape`."""
 
-    def __init__(self, delay):
-        self._delay = delay
+    def __init__(self, delay, leaves):
+        self._delay, self.leaves = delay, leaves
         self.too_small = set()
         self.shape = Shape()
 
@@ -42,7 +42,7 @@ class ToyPlanner:
         return True
 
     def spec(self):
-        return toy_spec(self._delay)
+        return toy_spec(self._delay, self.leaves)
 
     def held_out_rows(self):
         return {}
@@ -87,7 +87,8 @@ class FleetPromises(chains.ChainPromises):
         (record,) = entry.records
         named = {host.name for host in self.hosts}
         require(self.senders[fleet][record.step] <= named, "the log lacks a host that sent frames")
-        require((len(record.rows), sum(record.rows)) == (len(named), LEAVES), "rows are miscounted")
+        leaves = self.world.fleet_planner.leaves
+        require((len(record.rows), sum(record.rows)) == (len(named), leaves), "rows are miscounted")
         first = self.digests.setdefault(record.step, record.digest)
         require(first == record.digest, f"step {record.step} has two digests")
         loaded = self.generations[fleet - 1].checkpoint
@@ -128,11 +129,12 @@ def either_ranks(host, plan, index, orders):
     return (FleetRanks if plan.fleet else chains.SummingRanks)(host, plan, index, orders)
 
 
-def as_a_fleet(world, delay=1):
+def as_a_fleet(world, delay=1, leaves=LEAVES):
     """For a world in which nothing has happened yet."""
     chains.with_sums(world)
     world.promises = world.disk.watcher = FleetPromises(world)
-    world.ranks_class, world.fleet_planner, world.grad_norm = either_ranks, ToyPlanner(delay), 0.0
+    world.ranks_class, world.grad_norm = either_ranks, 0.0
+    world.fleet_planner = ToyPlanner(delay, leaves)
     world.start_seconds, world.acquire_seconds = (2.0, 3.0) if world.seed % 4 == 3 else (0.3, 0.4)
     world.spools = world.seed % 7 != 6
     world.squares = lambda step: "0"
@@ -140,9 +142,9 @@ def as_a_fleet(world, delay=1):
     return world
 
 
-def run(kind, seed, delay=1):
+def run(kind, seed, delay=1, leaves=LEAVES):
     make_world, play = KINDS[kind]
-    play(world := as_a_fleet(make_world(seed), delay))
+    play(world := as_a_fleet(make_world(seed), delay, leaves))
     return world
 
 

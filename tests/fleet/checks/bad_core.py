@@ -5,7 +5,7 @@
 In FILE.errors it writes down each step that was open when it erred. While FILE has "unchecked",
 no turn of its pieces comes, as between two sweeps of a real job. With "grossly", its errors
 are large enough to change a step. With "halts", it hangs before the commit of a step
-in which it has erred.
+in which it has erred. With "adding", backward errs only where it adds to a parcel's sum.
 """
 
 import os
@@ -24,6 +24,7 @@ from samebits.cli import main
 from samebits.fleet.checks.givers import OwnerGiver, RankGiver
 from samebits.fleet.checks.host import HostChecks
 from samebits.fleet.checks.judging import Judging
+from samebits.fleet.compute.stream import Stream
 from samebits.fleet.host.acquire import Rebuilder
 from samebits.optim import optimizer
 from samebits.training.spot_checks.schedule import Schedule
@@ -90,6 +91,10 @@ def plant(file):
     def choose(schedule, step, real=Schedule.choose):
         return [] if "unchecked" in illness_in(step) else real(schedule, step)
 
+    def spare_a_first_leaf(order, _):
+        if "adding" in illness_in(order.step) and not order.earlier:
+            thread.phase = None
+
     def halt_once_decided(table):
         step = table.decided.id.step if table.decided and table.commit else 0
         if step and step > table.commit.step and "halts" in illness_in(step):
@@ -106,6 +111,7 @@ def plant(file):
     before(RankGiver, "begin", lambda step, _: process.update(step=step))
     before(RankGiver, "enter", lambda phase: setattr(thread, "phase", phase))
     before(RankGiver, "end", lambda _: setattr(thread, "phase", None))
+    before(Stream, "begin_leaf", spare_a_first_leaf)
     before(OwnerGiver, "enter", lambda phase: setattr(thread, "phase", phase))
     before(HostChecks, "_begin_round", lambda turn: process.update(step=turn))
     before(HostChecks, "follow", halt_once_decided)

@@ -7,7 +7,7 @@ import pytest
 import samebits
 from samebits.store.log.entries import Members, Redone
 from tests.cluster.real import CONFIG, kill, reference_digest, session
-from tests.fleet.real import DELAYED, FleetRun
+from tests.fleet.real import DELAYED, UNDELAYED, FleetRun
 
 pytestmark = pytest.mark.slow
 
@@ -123,6 +123,18 @@ def test_a_host_that_is_wrong_from_the_start_is_barred(fleet, errs):
     fleet.wait(lambda: fleet.state.checks.faults, "a wrong result")
     fleet.add("c")
     assert fleet.bars("bad").kept == 0
+    fleet.ends_right()
+
+
+def test_a_host_that_errs_only_in_adding_up_a_parcel_is_barred(fleet):
+    """With one open step, every round of checks begins with a parcel's first leaf."""
+    fleet.overrides += (*UNDELAYED, "train.batch=24")
+    fleet.add("bad", "backward adding")
+    for machine in "ab":
+        fleet.add(machine)
+    fleet.wait(lambda: fleet.state.checks.faults, "a wrong result")
+    fleet.add("c")
+    fleet.bars("bad")
     fleet.ends_right()
 
 

@@ -11,6 +11,7 @@ from samebits.arithmetic.tree import Span
 from samebits.config import Optimizer, Train
 from samebits.fleet import coding, hashes
 from samebits.fleet.compute.memory import ComputeMemory
+from samebits.fleet.compute.orders import NO_LEAF
 from samebits.fleet.compute.rank import fork_ranks
 from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.messages import TryId
@@ -53,22 +54,33 @@ class LoneHost:
         for name, sizes in self.memory.copies[copy].quanta.items():
             sizes[:] = reference.arrays[name][-1][:, 0]
 
-    def run(self, step, attempt=quanta.FIRST_TRY, copy=0):
-        """Every leaf's frames with their payloads, and its result."""
+    def run(self, step, attempt=quanta.FIRST_TRY, copy=0, parcels=None):
+        """All frames with their payloads, and each leaf's result. By default each is alone."""
         frames, results = [], {}
-        for leaf in range(self.job.spec.leaves(step)):
+
+        def go_on(parcel, at):
+            def on_result(result):
+                results[parcel[at]] = result
+                if at + 1 < len(parcel):
+                    go_on(parcel, at + 1)
+
+            leaf = TryId(step, b""), attempt, parcel[at], copy
+            place = {"earlier": parcel[:at], "is_last": at + 1 == len(parcel)}
+            self.replicas.run(*leaf, lambda *frame: frames.append(frame), on_result, **place)
+
+        for parcel in parcels or [(leaf,) for leaf in range(self.job.spec.leaves(step))]:
             self.loop.run(self.replicas.free)
-            callbacks = lambda *frame: frames.append(frame), partial(results.__setitem__, leaf)
-            self.replicas.run(TryId(step, b""), attempt, leaf, copy, *callbacks)
-        self.loop.run(lambda: len(results) == self.job.spec.leaves(step))
+            go_on(parcel, 0)
+        self.loop.run(lambda: self.replicas.free() == self.memory.shape.replicas)
+        results.pop(NO_LEAF, None)
         return frames, results
 
-    def sums(self, step, attempt=quanta.FIRST_TRY, copy=0):
-        frames, results = self.run(step, attempt, copy)
+    def sums(self, step, attempt=quanta.FIRST_TRY, copy=0, parcels=None):
+        frames, results = self.run(step, attempt, copy, parcels)
         awaited = [
             (x.number, (leaf, use)) for x in self.shards for use in x.uses for leaf in results
         ]
-        assert sorted((frame.shard, *frame.terms) for frame, _ in frames) == sorted(awaited)
+        assert sorted((x.shard, term) for x, _ in frames for term in x.terms) == sorted(awaited)
         sums = {x.info.name: np.zeros(x.info.shape, np.int32) for x in self.shards if x.uses}
         flags = dict.fromkeys(sums, 0)
         for frame, payload in frames:

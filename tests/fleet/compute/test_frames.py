@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from samebits.fleet.compute import memory
+from samebits.fleet.compute.orders import NO_LEAF
 from samebits.fleet.shape import Shape
 from samebits.models import LoRA
 from samebits.models.gpt2 import GPT2, GPT2Config
@@ -62,14 +64,17 @@ def cut_finely():
 )
 @pytest.mark.parametrize("before", [dict, cut_finely])
 def test_frames_add_up_to_the_sums_of_the_reference(name, shape, before):
-    job = JOBS[name]()
+    """Each leaf alone, all in one parcel, and a parcel that is cut short beside another."""
+    job, shape = JOBS[name](), replace(shape, has_sum=True)
+    first, *others = range(job.spec.graph.leaves)
+    ways = None, [(first, *others)], [(*others[::-1], NO_LEAF), (first, NO_LEAF)]
 
     def work(host):
         found, expected, reference = [], [], after(job, 2)
         for copy in 0, shape.copies - 1:
             host.load(reference, copy)
-            found.append(host.sums(reference.steps + 1, copy=copy))
-            expected.append(reference_sums(reference)[0])
+            found += [host.sums(reference.steps + 1, copy=copy, parcels=way) for way in ways]
+            expected += len(ways) * [reference_sums(reference)[0]]
             reference.step()
         return found, expected
 
@@ -80,17 +85,17 @@ def test_frames_add_up_to_the_sums_of_the_reference(name, shape, before):
 
 @pytest.mark.parametrize("name", ["tied", "experts"])
 def test_a_try_that_measures_and_the_second_try_both_give_the_sums_of_the_reference(name):
-    job = JOBS[name]()
+    job, parcels = JOBS[name](), [(0, 1), (2,)]
 
     def work(host):
         host.load(reference := after(job, 0))
         first = quanta.first_try(job.spec, 1)
         measured, summary = reference_sums(reference, first)
         second = quanta.next_try(job.spec, 1, summary)
-        found = host.sums(1, first), host.sums(1, second)
+        found = host.sums(1, first, parcels=parcels), host.sums(1, second, parcels=parcels)
         return found, (measured, reference_sums(reference, second)[0])
 
-    found, expected = on_a_host(job, Shape(tp=2), work)
+    found, expected = on_a_host(job, Shape(tp=2, has_sum=True), work)
     assert found == expected
     assert [any(any(x) for x in each.sums.values()) for each in found] == [False, True]
 
@@ -107,10 +112,11 @@ def test_a_nan_or_a_term_over_the_cap_is_not_hidden_in_the_sums(flag):
         else:
             reference.weights_read[name][-1] = np.nan
         host.load(reference)
-        return host.sums(3), reference_sums(reference)[0]
+        together = host.sums(3, parcels=[(0, 1, 2)])
+        return host.sums(3), together, reference_sums(reference)[0]
 
-    found, expected = on_a_host(job, Shape(tp=2), work)
-    assert (found.sums, found.flags) == (expected.sums, expected.flags)
+    found, together, expected = on_a_host(job, Shape(tp=2, has_sum=True), work)
+    assert found[:2] == together[:2] == expected[:2]
     assert any(raised & flag for raised in found.flags.values())
 
 

@@ -26,12 +26,13 @@ class Scene:
         self.owners = [Ownership("a", Serial(1, 1)), Ownership("b", Serial(1, 2))]
         self.outbox.follow(tuple(self.owners))
 
-    def leaf(self, leaf, step=1, shards=(0,), is_checked=True):
+    def leaf(self, leaf, step=1, shards=(0,), is_checked=True, count=1):
         parcel = Parcel(TryId(step, b""))
         for shard in shards:
             payload = bytearray([leaf]) * SIZE
             parts, checksum = (Part(0, 1, SIZE),), coding.checksum(payload)
-            frame = Frame(parcel.id, shard, (Term(leaf, 0),), 0, parts, checksum)
+            terms = tuple(Term(leaf + at, 0) for at in range(count))
+            frame = Frame(parcel.id, shard, terms, 0, parts, checksum)
             self.outbox.add(parcel, frame, payload)
         self.outbox.release(parcel, len(shards) * is_checked)
         self.loop.run()
@@ -75,6 +76,16 @@ def test_an_heir_gets_only_the_frames_that_its_total_lacks():
     assert len(scene.answer()) == 6
     scene.move(0, "c", donor="a")
     assert scene.answer(lacking={2}) == [("c", 2)]
+
+
+@pytest.mark.parametrize("is_an_heir", [False, True])
+def test_a_parcel_that_a_total_has_in_part_is_lost_and_takes_no_room(is_an_heir):
+    scene = Scene(frames_in_memory=0)
+    parcel = scene.leaf(1, count=3)
+    if is_an_heir:
+        scene.move(0, "c")
+    scene.requests.take()[-1].then(Lacking((Term(1, 0), Term(3, 0))), b"")
+    assert parcel.is_lost and not scene.outbox.is_full and scene.answer() == []
 
 
 def test_a_lost_owners_late_answer_does_not_count_for_its_heir():

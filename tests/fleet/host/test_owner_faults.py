@@ -166,10 +166,12 @@ def test_a_hand_over_brings_the_intact_totals_of_a_step_under_way(is_intact, tmp
             return answers[-1]
 
         assert ask(lambda tenure: t.Deliver(tenure, frame), payload) == t.Done()
+        terms = (*frame.terms, frame.terms[0]._replace(leaf=1))
+        parcel = replace(frame, terms=terms)
+        assert ask(lambda tenure: t.Deliver(tenure, parcel), payload) == t.Lacking(terms[1:])
         donor.leaves_at = fleet.now
         fleet.loop.run(lambda: donor.name not in fleet.hosts)
         fleet.stop_at(2)
-        terms = (*frame.terms, frame.terms[0]._replace(leaf=1))
         lacking = t.Lacking(terms[1:] if is_intact else terms)
         assert ask(lambda at: t.Offer(at, first.id, number, terms), b"") == lacking
         fleet.go_on()

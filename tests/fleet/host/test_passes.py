@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from samebits.errors import Unavailable
+from samebits.fleet.compute.orders import NO_LEAF
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.passes import LEAD_SECONDS, Passes
 from samebits.fleet.messages import Claim, LeafResult, OpenStep, Ownership, Serial, TryId
@@ -39,8 +40,9 @@ class Scene:
     def free(self):
         return int(not self.running)
 
-    def run(self, id, attempt, leaf, copy, on_frame, on_result, *_):
+    def run(self, id, attempt, leaf, copy, on_frame, on_result, *more):
         self.running = SimpleNamespace(id=id, leaf=leaf, on_frame=on_frame, on_result=on_result)
+        self.running.order = leaf, *more[-2:]
         return lambda: self.read
 
     def ready(self):
@@ -55,7 +57,7 @@ class Scene:
 
     def claim(self, *claims, steps=(OLDER, LATER)):
         opened = [OpenStep(id, FIRST_TRY, ()) for id in steps]
-        self.passes.follow(opened, [Claim(Serial(), id, leaf) for id, leaf in claims])
+        self.passes.follow(opened, [Claim(Serial(), *each) for each in claims])
 
     def give(self, shards):
         for shard in shards:
@@ -145,3 +147,62 @@ def test_a_leaf_that_outlasts_its_step_by_a_watchdog_is_an_error():
     scene.loop.run(WATCHDOG + 1)
     with pytest.raises(Unavailable, match="leaf 3 of step 1 still hangs"):
         scene.passes.require_progress()
+
+
+def test_a_parcels_leaves_run_in_turn_and_count_together():
+    scene, orders = Scene(), []
+    scene.claim((OLDER, 4, 3))
+    for _ in range(3):
+        assert scene.checks == []
+        orders.append(scene.running.order)
+        scene.end()
+    assert orders == [(4, (), False), (5, (4,), False), (6, (4, 5), True)]
+    assert [(x.leaf, x.result, x.among) for x in scene.passes.leaves()] == [
+        (leaf, None, 3) for leaf in (4, 5, 6)
+    ]
+    scene.checks.pop()()
+    assert [x.result for x in scene.passes.leaves()] == [RESULT] * 3 and not scene.running
+
+
+def test_the_next_parcel_is_asked_for_only_near_the_last_leafs_end():
+    scene, rooms = Scene(), []
+    scene.claim((OLDER, 0, 3))
+    for _ in range(3):
+        scene.loop.run(10)
+        rooms.append(scene.passes.room())
+        scene.end()
+    assert rooms == [0, 0, 1]
+
+
+def test_a_leaver_sends_what_it_has_added_up_and_gives_the_rest_back():
+    scene = Scene()
+    scene.claim((OLDER, 0, 5), (LATER, 0, 5))
+    scene.end()
+    scene.passes.cut_short()
+    assert [(x.id, x.leaf) for x in scene.passes.leaves()] == [(OLDER, 0), (OLDER, 1), (LATER, 0)]
+    scene.end()
+    assert scene.running.order == (NO_LEAF, (0, 1), True)
+    scene.passes.cut_short()
+    scene.end(None)
+    scene.checks.pop()()
+    assert [x.result for x in scene.passes.leaves()] == [RESULT, RESULT, None]
+    assert scene.running.order == (0, (), True)
+
+
+def test_a_second_try_ends_a_parcel_and_adds_nothing_to_its_sum():
+    scene = Scene()
+    scene.claim((OLDER, 0, 4))
+    scene.end()
+    scene.claim((SECOND_TRY, 2, 2), steps=(SECOND_TRY, LATER))
+    scene.end()
+    assert (scene.running.id, scene.running.order) == (SECOND_TRY, (2, (), False))
+    assert scene.checks == [] and [x.leaf for x in scene.passes.leaves()] == [2, 3]
+
+
+def test_a_parcel_leaves_out_what_the_host_has_already():
+    scene, orders = Scene(), []
+    scene.claim((OLDER, 1), (OLDER, 0, 3))
+    while scene.running:
+        orders.append(scene.running.order)
+        scene.end()
+    assert orders == [(1, (), True), (0, (), False), (2, (0,), True)]

@@ -27,26 +27,28 @@ from tests.training.harness import job_of, llama
 
 TICK, PATIENCE, WATCHDOG, SILENCE, COMMIT_SECONDS = 0.25, 15.0, 60.0, 3.0, 0.5
 LEAVES, LEAF_SECONDS, SAVE_EVERY = 12, 4.0, 5
+MANY_LEAVES = 48  # for parcels. They are quicker, so that a step takes as long.
 HELD_OUT_ROWS = {"eval": 9, "eval/few": 4}
 
 
 @cache
-def toy_spec(delay=1):
-    train = {"batch": LEAVES, "leaf_rows": 1, "gradients": "integer", "delay": delay}
+def toy_spec(delay=1, leaves=LEAVES):
+    train = {"batch": leaves, "leaf_rows": 1, "gradients": "integer", "delay": delay}
     return job_of(*llama(layers=2), Optimizer(kind="muon"), **train).spec
 
 
 class World:
     """The first host leads. `loss` is the part of all messages that never arrives.
 
-    With `score_every`, the job has held-out data.
+    With `score_every`, the job has held-out data. So many of the hosts have `sums`.
     """
 
-    def __init__(self, hosts=4, seed=0, loss=0.0, spools=True, score_every=0, delay=1):
-        self.spec = toy_spec(delay)
+    def __init__(self, hosts=4, seed=0, loss=0.0, spools=True, score_every=0, delay=1, sums=0.0):
+        self.leaves, self.sums = MANY_LEAVES if sums else LEAVES, sums
+        self.spec = toy_spec(delay, self.leaves)
         self.score_every, self.masters_of = score_every, toy_hosts.masters_of
         self.random, self.loss, self.spools = Random(seed), loss, spools
-        self.now, self.leaves, self.shards = 0.0, LEAVES, shards_of(self.spec)
+        self.now, self.shards = 0.0, shards_of(self.spec)
         self.hashes_of = partial(toy_hosts.hashes_of, open_steps=self.spec.open_steps)
         self.squares = lambda shard: "1"
         self.hosts, self.members, self.heard = {}, {}, {}
@@ -69,8 +71,11 @@ class World:
     def join(self, leaf_seconds=None):
         self.started += 1
         name = f"h{self.started}"
-        seconds = leaf_seconds or LEAF_SECONDS * self.random.uniform(0.8, 1.25)
+        seconds = leaf_seconds or LEAF_SECONDS * LEAVES / self.leaves * self.random.uniform(
+            0.8, 1.25
+        )
         self.hosts[name] = self.members[name] = ToyHost(self, name, seconds, self.spools)
+        self.hosts[name].has_sum = bool(self.sums) and self.random.random() < self.sums
         self.heard[name], self.named[name] = self.now, None
         return name
 
@@ -186,8 +191,8 @@ class World:
 
     def _check_the_step(self, record):
         assert record.step == self.step + 1
-        assert record.tokens == 3 * LEAVES and sum(record.rows) == LEAVES, "each leaf counts once"
-        assert abs(record.loss - (LEAVES + 1) / 6) < 1e-6
+        assert (record.tokens / 3, sum(record.rows)) == (self.leaves,) * 2, "each leaf counts once"
+        assert abs(record.loss - (self.leaves + 1) / 6) < 1e-6
         assert self.senders[record.step] <= set(self._authors()), "the log names every sender"
         scores = record.eval_loss, record.metrics.get("eval/few/loss")
         is_scored = self.score_every and record.step % self.score_every == 0
@@ -198,11 +203,11 @@ class World:
         )
 
 
-def storm(seed, seconds=150, score_every=0, delay=1):
+def storm(seed, seconds=150, score_every=0, delay=1, sums=0.0):
     """Random faults, and then calm, in which the job must go on."""
     random = Random(seed)
     hosts, loss, spools = random.randint(2, 7), random.choice([0, 0.1]), random.random() < 0.7
-    world = World(hosts, seed, loss, spools, score_every, delay)
+    world = World(hosts, seed, loss, spools, score_every, delay, sums)
     while world.now < seconds:
         world.run(random.choice([0.25, 1, 3, 8, 20]))
         names = list(world.hosts)

@@ -54,7 +54,12 @@ class ToyHost:
         self.world, self.name, self.leaf_seconds, self.spools = world, name, leaf_seconds, spools
         self.table = m.Table(m.Serial(), 0)
         self.owned, self.given_up = {}, {}
-        self.leaves = {}  # when its passes end, and the tenures that have got its frames
+        self.leaves = {}  # when its parcel's passes end, and the tenures that have got the frames
+        self.parcels, self.misfits = (
+            {},
+            set(),
+        )  # each leaf's, and the leaves of those that don't fit
+        self.has_sum = False
         self.blocked_since = {}
         self.leaves_at, self.wakes_at = math.inf, 0.0
         self.update_seconds, self.is_stuck = UPDATE_SECONDS, False
@@ -98,9 +103,26 @@ class ToyHost:
         for claim in self.table.claims:
             begins = max([now, *(ends for ends, _ in self.leaves.values())])
             seconds = self.leaf_seconds / (3 if claim.id.is_held_out else 1)
-            self.leaves[claim.id, claim.leaf] = begins + seconds, {}
-            self.world.passes.append((now, claim.id, claim.leaf, self.name))
+            assert claim.count == 1 or (self.has_sum and not claim.id.is_held_out)
+            self._take(claim.id, claim.leaves, begins + claim.count * seconds)
+            self.world.passes += [(now, claim.id, leaf, self.name) for leaf in claim.leaves]
         self.leaves = {key: leaf for key, leaf in self.leaves.items() if key[0] in self.passes}
+        if table.is_leaving:
+            self._cut_short()
+
+    def _take(self, id, leaves, ends):
+        keys = [(id, leaf) for leaf in leaves]
+        self.leaves |= dict.fromkeys(keys, (ends, {}))
+        self.parcels |= dict.fromkeys(keys, leaves)
+        self.misfits.difference_update(keys)
+
+    def _cut_short(self):
+        parcels = {(key[0], self.parcels[key], ends) for key, (ends, _) in self.leaves.items()}
+        for id, leaves, ends in parcels:
+            if (cut := min(int((ends - self.world.now) / self.leaf_seconds), len(leaves) - 1)) > 0:
+                self._take(id, leaves[:-cut], ends - cut * self.leaf_seconds)
+                for leaf in leaves[-cut:]:
+                    del self.leaves[id, leaf]
 
     def tick(self):
         if self.table.commit and self.table.roster:
@@ -118,7 +140,11 @@ class ToyHost:
         }
         leaves = tuple(
             m.Leaf(
-                id, leaf, self._is_coming(got), self._result_of(id, leaf) if ends <= now else None
+                id,
+                leaf,
+                self._is_coming(got) and (id, leaf) not in self.misfits,
+                self._result_of(id, leaf) if ends <= now else None,
+                len(self.parcels[id, leaf]),
             )
             for (id, leaf), (ends, got) in self.leaves.items()
         )
@@ -133,6 +159,7 @@ class ToyHost:
             moves=self.moves,
             roster=None if table.heard else table.roster,
             commit=None if table.heard else table.commit,
+            sums=int(self.has_sum),
         )
 
     def _result_of(self, id, leaf):
@@ -161,10 +188,16 @@ class ToyHost:
                 elif (x := peer.owned.get(shard)) and x.tenure == owner.tenure and id in peer.open:
                     if x.step is None and not REBUILDS_TAKE_FRAMES:
                         continue
-                    x.totals.setdefault(id, set()).add(leaf)
-                    world.senders.setdefault(id.step, set()).add(self.name)
+                    self._add(id, self.parcels[id, leaf], x.totals.setdefault(id, set()))
                     got[shard] = owner.tenure
         self.blocked_since = {x: self.blocked_since.get(x, world.now) for x in sorted(blocked)}
+
+    def _add(self, id, leaves, total):
+        if total.isdisjoint(leaves):
+            total.update(leaves)
+        elif not total.issuperset(leaves):
+            self.misfits.update((id, x) for x in leaves if self.parcels[id, x] is leaves)
+        self.world.senders.setdefault(id.step, set()).add(self.name)
 
     def _own(self, shard, owned):
         world, table = self.world, self.table

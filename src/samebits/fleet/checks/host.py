@@ -76,11 +76,11 @@ class HostChecks:
                 case = self._case(DECISION, table.commit.step + 1, result, [each.grounds])
                 self._judging.submit(case, partial(self._on_confirmed, each.hash))
 
-    def request(self) -> Wanted | None:
-        """For the `RankGiver`s of a leaf that begins now."""
+    def request(self, gives: bool = True) -> Wanted | None:
+        """For the `RankGiver`s of a leaf that begins now. Unless it `gives`, it is only watched."""
         if not self._processes:
             return None
-        kinds = {rank: each.wanted() for rank, each in self._processes.items()}
+        kinds = {rank: each.wanted() if gives else [] for rank, each in self._processes.items()}
         seed = self._turn * _SEEDS_A_TURN + next(self._seeds)
         affordable = STEPS_A_PIECE * self._schedule.income / (BYTE_SECONDS * self._ranks)
         return Wanted(self._turn, kinds, seed, affordable)

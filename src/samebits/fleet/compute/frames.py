@@ -34,7 +34,7 @@ class PartialFrame:
             self._codes.append(recycling.empty(piece.part.size))
             ring.read_into(self._codes[-1])
 
-    def finish(self, id: TryId, term: Term) -> tuple[Frame, memoryview]:
+    def finish(self, id: TryId, terms: tuple[Term, ...]) -> tuple[Frame, memoryview]:
         """The frame's checksum is taken before its pieces' are checked, so they leave no gap."""
         joined = recycling.empty(sum(map(len, self._codes)))
         payload = rest = np.concatenate([joined[:0], *self._codes], out=joined).data
@@ -45,7 +45,7 @@ class PartialFrame:
                 self._require_intact(piece, code)
                 parts.append(piece.part)
         flags = quanta.merged([piece.flags for piece in self._pieces])
-        return Frame(id, self._shard.number, (term,), flags, tuple(parts), checksum), payload
+        return Frame(id, self._shard.number, terms, flags, tuple(parts), checksum), payload
 
     def _require_intact(self, piece: Piece, code: memoryview) -> None:
         if coding.checksum(code) != piece.checksum:

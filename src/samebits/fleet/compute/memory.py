@@ -26,6 +26,7 @@ from samebits.zero.integer.memory import BY_ROWS, scratch_sizes
 MOST_ROUNDED = 1 << 26
 RING_BYTES = 8 << 20  # for a rank's codes
 _ORDER_BYTES = 1 << 16
+_LINE_VALUES = 16
 
 
 class Copy(NamedTuple):
@@ -51,15 +52,26 @@ def scratch_values(graph: Graph, tp: int) -> ScratchValues:
     return ScratchValues(max(min(largest, MOST_ROUNDED // tp), uncut, *experts), uncut)
 
 
-class Scratch:
-    """Where one rank rounds its terms. It is shared so that other ranks can help with that."""
+def sum_values(shape: tuple[int, ...]) -> int:
+    """For a sum of that shape and its rows' flags, in whole cache lines."""
+    return -(-(math.prod(shape) + shape[0]) // _LINE_VALUES) * _LINE_VALUES
 
-    def __init__(self, graph: Graph, tp: int) -> None:
+
+class Scratch:
+    """Where one rank rounds its terms. It is shared so that other ranks can help with that.
+
+    If it `has_sum`, `parcel` has room for every use.
+    """
+
+    def __init__(self, graph: Graph, tp: int, has_sum: bool) -> None:
+        shapes = {info.name: local_shape(info, tp) for info in graph.parameters}
+        of_uses = sum(sum_values(shapes[use.parameter]) for use in graph.uses)
+        self.parcel = shared.array(of_uses if has_sum else 0, np.int32)
         values = scratch_values(graph, tp)
         self.most_values = min(values.sums, MOST_ROUNDED // tp)
         self.sums = shared.array(values.sums, np.int32)
         self.gradient = shared.array(values.gradient, np.float32)
-        rows = max(local_shape(info, tp)[0] for info in graph.parameters)
+        rows = max(shape[0] for shape in shapes.values())
         self.flags, self.quanta = shared.array(rows, np.int32), shared.array(rows, np.float32)
         self.offset = shared.array(1, np.float32)
 
@@ -109,7 +121,7 @@ class ComputeMemory:
         ranks = [
             RankMemory(
                 shared.array(room.own, np.uint8),
-                Scratch(graph, tp),
+                Scratch(graph, tp, self.shape.has_sum),
                 Ring(_ORDER_BYTES),
                 Ring(RING_BYTES),
             )

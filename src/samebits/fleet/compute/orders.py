@@ -7,11 +7,14 @@ from samebits.fleet.transfers import Part
 from samebits.optim.quanta import Try
 from samebits.results.spot_checks import Phase
 
+NO_LEAF = -1  # in an order that only sends the sum, of a parcel that was cut short
+
 
 class Order(NamedTuple):
     """A leaf to compute on a working `copy`. `number` counts a replica's orders from 1.
 
-    A leaf of a held-out pass has that pass's `rows`.
+    A leaf of a held-out pass has that pass's `rows`. Any other's terms are added to the replica's
+    sum of the `earlier` leaves of its parcel, which is sent if it `is_last`.
     """
 
     number: int
@@ -21,6 +24,13 @@ class Order(NamedTuple):
     copy: int
     request: object  # for each rank's `Observer`
     rows: tuple[int, ...] = ()
+    earlier: tuple[int, ...] = ()
+    is_last: bool = True
+
+    @property
+    def leaves(self) -> tuple[int, ...]:
+        """Those that are in the sum afterwards."""
+        return self.earlier if self.leaf == NO_LEAF else (*self.earlier, self.leaf)
 
 
 class Piece(NamedTuple):
@@ -35,7 +45,7 @@ class Piece(NamedTuple):
 
 
 class Ended(NamedTuple):
-    """A rank's last word on a leaf. It has no `result` if the leaf was abandoned."""
+    """A rank's last word on a leaf. It has no `result` if the leaf was abandoned, or is none."""
 
     result: LeafResult | None
     observed: object

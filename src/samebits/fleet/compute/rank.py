@@ -10,7 +10,7 @@ from samebits.arithmetic.tree import Span
 from samebits.calls.group import Alone
 from samebits.fleet.compute.attention import AttentionSpool
 from samebits.fleet.compute.memory import ABANDONED, NEWS, PAUSES, ComputeMemory
-from samebits.fleet.compute.orders import Ended, Observer, Order, Piece, Unobserved
+from samebits.fleet.compute.orders import NO_LEAF, Ended, Observer, Order, Piece, Unobserved
 from samebits.fleet.compute.stream import Stream
 from samebits.fleet.messages import LeafResult
 from samebits.fleet.shape import Shape
@@ -106,13 +106,19 @@ class ComputeRank:
         self._programs.get(copy=0, leaves=1)  # while the host fetches its first weights
         while True:
             order: Order = self._own.orders.receive()
+            if order.leaf == NO_LEAF:
+                self._stream.send_sums()
+                self._end(None, None)
+                continue
             self._observer.begin(order.step, order.request)
             result = self._score(order) if order.rows else self._run(order)
             self._spool.clear()
-            observed = self._observer.end(result is not None)
-            if result and not self._is_finite(result):
-                selftest.check()  # If a bad core is the cause, the step must not just be skipped.
-            self._send(Ended(result, observed))
+            self._end(result, self._observer.end(result is not None))
+
+    def _end(self, result: LeafResult | None, observed: object) -> None:
+        if self._stream.flags & quanta.NOT_FINITE or (result and not math.isfinite(result.loss)):
+            selftest.check()  # If a bad core is the cause, the step must not just be skipped.
+        self._send(Ended(result, observed))
 
     def _run(self, order: Order) -> LeafResult | None:
         def is_abandoned() -> bool:
@@ -150,9 +156,6 @@ class ComputeRank:
         float_mode.require_standard()
         sums = named(zip(held_out.names(graph), totals, strict=True))
         return LeafResult(0.0, 0, sums, (), self._clock.seconds())
-
-    def _is_finite(self, result: LeafResult) -> bool:
-        return math.isfinite(result.loss) and not self._stream.flags & quanta.NOT_FINITE
 
     def _send(self, message: Piece | Ended, code: bytes = b"") -> None:
         self._own.pieces.send(message, partial(self._counters.add, NEWS), code)

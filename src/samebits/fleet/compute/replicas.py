@@ -56,17 +56,24 @@ class Replicas:
         request: object = None,
         on_observed: Callable[[list[object]], None] = lambda observed: None,
         rows: tuple[int, ...] = (),
+        earlier: tuple[int, ...] = (),
+        is_last: bool = True,
     ) -> Callable[[], set[str]]:
         """Gives a leaf to a free replica. The working `copy` must not change until `on_result`.
 
         That comes after a frame for each use of each shard, unless there are held-out `rows`.
+        A leaf that isn't its parcel's last gives no frames. Its `on_result` must run the next, with
+        all the `earlier` ones named, or drop the parcel.
         `request` is for each rank's `Observer`, and `on_observed` gets their answers just before.
         Returns a function that names the parameters which were read since its last call.
         """
-        replica = next(each for each in self._replicas if each.leaf is None)
+        free = (each for each in self._replicas if each.leaf is None)
+        replica = next(each for each in free if not earlier or each.summed == (id, earlier))
         self._replicas.remove(replica)  # They take turns, so that spot checks reach every rank.
         self._replicas.append(replica)
-        order = Order(replica.orders + 1, id.step, attempt, leaf, copy, request, rows)
+        order = Order(
+            replica.orders + 1, id.step, attempt, leaf, copy, request, rows, earlier, is_last
+        )
         replica.begin(_Leaf(id, order, on_frame, on_result, on_observed))
         return replica.newly_read
 
@@ -136,6 +143,7 @@ class _Replica:
         self._terms = sum(len(shard.uses) for shard in shards)
         self.leaves = SimpleQueue[_Leaf | None]()
         self.leaf: _Leaf | None = None
+        self.summed: tuple[TryId, tuple[int, ...]] | None = None  # the leaves in its ranks' sum
         self.orders = 0
         self._names, self._reads = names, memory.reads.copy()
 
@@ -144,7 +152,7 @@ class _Replica:
         return set(compress(self._names, read_between(before, self._reads)))
 
     def begin(self, leaf: _Leaf) -> None:
-        self.leaf, self.orders = leaf, leaf.order.number
+        self.leaf, self.orders, self.summed = leaf, leaf.order.number, None
         self.leaves.put(leaf)
 
     def abandon(self) -> None:
@@ -180,13 +188,13 @@ class _Replica:
                 if partial_frames[key].is_whole:
                     self._pass_on(leaf, piece.use, partial_frames.pop(key))
                     frames += 1
-        terms = 0 if leaf.id.is_held_out else self._terms
+        terms = self._terms if leaf.order.is_last and not leaf.id.is_held_out else 0
         if (partial_frames or frames != terms) and not self._is_abandoned():
             raise RuntimeError(f"a leaf gave {frames} whole frames, and not {terms}")
         return [ends[at] for at in range(len(rings))]
 
     def _pass_on(self, leaf: _Leaf, use: int, whole: PartialFrame) -> None:
-        frame, payload = whole.finish(leaf.id, Term(leaf.order.leaf, use))
+        frame, payload = whole.finish(leaf.id, tuple(Term(x, use) for x in leaf.order.leaves))
         self._gate.enter(len(payload), self._is_abandoned)
         self._loop.soon(partial(self._deliver, leaf, frame, payload))
 
@@ -198,5 +206,7 @@ class _Replica:
     def _end(self, leaf: _Leaf, ends: list[Ended]) -> None:
         result = None if self._is_abandoned() else ends[0].result
         self.leaf = None
+        if result and not leaf.order.is_last:
+            self.summed = leaf.id, leaf.order.leaves
         leaf.on_observed([end.observed for end in ends])
         leaf.on_result(result)

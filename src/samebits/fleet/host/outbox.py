@@ -28,7 +28,7 @@ _WRITE_BYTES = 16 << 20  # at a time
 
 @dataclass(eq=False)
 class Parcel:
-    """One leaf's frames. It `is_lost` once an owner lacks one that is no longer here."""
+    """Some leaves' frames. It `is_lost` once an owner needs one that is gone, or doesn't fit."""
 
     id: TryId
     frames: list["Kept"] = field(default_factory=list)
@@ -172,8 +172,12 @@ class Outbox:
         for kept in frames:
             if kept.asking != owner.tenure or kept.parcel.is_discarded:
                 continue
-            if lacking.intersection(kept.frame.terms):
+            if lacking.issuperset(kept.frame.terms):
                 self._deliver(owner, kept)
+                continue
+            if lacking.intersection(kept.frame.terms):  # Another parcel has brought the others.
+                self._forget(kept)
+                self._lose(kept)
                 continue
             kept.asking, kept.is_new = None, False
             if isinstance(answer, Done | Lacking):

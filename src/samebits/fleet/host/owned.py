@@ -115,7 +115,10 @@ class OwnedShard:
                 total.add(frame, payload, sender)
             except ChangedFrame:  # Its sender checks its own copy before it sends that again.
                 return t.Later()
-            return t.Done()
+            return outcome(total)
+
+        def outcome(total: Total) -> t.Answer:
+            return t.Lacking(left) if (left := total.lacking(frame.terms)) else t.Done()
 
         def added(answer: t.Answer) -> None:
             reply(answer, ())
@@ -125,7 +128,7 @@ class OwnedShard:
         if not (total := self._total(frame.id)):
             reply(t.Later(), ())
         elif len(total.lacking(frame.terms)) < len(frame.terms):
-            reply(t.Done(), ())
+            reply(outcome(total), ())
         else:
             self._workers.then(self._workers.sums.submit(partial(add, total), frame.id.step), added)
 

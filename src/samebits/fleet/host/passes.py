@@ -1,18 +1,20 @@
-"""Runs the leaves that this host has claimed, and says how many more it wants.
+"""Runs the parcels that this host has claimed, leaf by leaf, and says how many more it wants.
 
 A flipped bit in a working copy would spoil frames, and nothing can take a frame out of a total.
 So frames and results wait until the copy that they read has been hashed again.
-A leaf's first and last checks hash all of it, and any between only what was read meanwhile.
+A parcel's first and last checks hash all of it, and any between only what was read meanwhile.
 """
 
 import math
+import random
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from samebits.errors import Unavailable
 from samebits.fleet.checks.host import HostChecks
+from samebits.fleet.compute.orders import NO_LEAF
 from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.host.outbox import Outbox, Parcel
 from samebits.fleet.host.weights import WorkingCopies
@@ -22,28 +24,35 @@ from samebits.optim.state_shards import StateShard
 from samebits.system.loop import Callback
 from samebits.system.spool import Bytes
 
-LEAD_SECONDS = 0.4  # before a leaf should end, when the next is asked for
+LEAD_SECONDS = 0.4  # before a parcel should end, when the next is asked for
 # Of a leaf's values. So many wait for a check, and a commit may wait for the last to arrive.
 CHECKED_AFTER = 0.4
 
 
 @dataclass(eq=False)
 class _Pass:
-    leaf: int
+    leaves: list[int]
     parcel: Parcel
     copy: int | None = None  # once it has begun
-    began: float = 0.0
+    gives_from: int = 0  # So many of its leaves give no pieces to the spot checks.
+    began: float = 0.0  # its present leaf
     closed_at: float | None = None  # when its try closed
     unchecked: int = 0  # values, in frames that no check has begun for
     checked: int = 0  # frames, for which one has
     newly_read: Callable[[], set[str]] = set
     is_checking: bool = False
-    ended: LeafResult | None = None
-    result: LeafResult | None = None  # once that is checked
+    results: dict[int, LeafResult] = field(default_factory=dict)  # of the leaves so far
+    is_closing: bool = False  # once it is making frames
+    has_ended: bool = False
+    is_checked: bool = False  # since it ended, so that its results count
 
     @property
     def step(self) -> int:
         return self.parcel.id.step
+
+    @property
+    def left(self) -> list[int]:
+        return self.leaves[len(self.results) :]
 
 
 class Passes:
@@ -83,35 +92,44 @@ class Passes:
             closed.closed_at = self._clock()
             self._outbox.discard(closed.parcel)
         for claim in claims:
-            earlier = self._passes.get(key := (claim.id, claim.leaf))
-            if claim.id not in self._open or (earlier and not earlier.parcel.is_lost):
-                continue
-            if earlier:
-                self._outbox.discard(earlier.parcel)
-            self._passes[key] = _Pass(claim.leaf, Parcel(claim.id))
-            self._waiting.append(self._passes[key])
+            if claim.id in self._open:
+                self._take(claim)
         waiting = (each for each in self._waiting if not each.parcel.is_discarded)
         self._waiting = sorted(waiting, key=lambda each: abs(each.step))
         self.advance()
 
+    def cut_short(self) -> None:
+        """Each parcel ends with its present leaf, and the leader sees that the rest aren't here."""
+        for each in [*self._waiting, *self._running]:
+            for leaf in each.left[1:]:
+                each.leaves.remove(leaf)
+                self._passes.pop((each.parcel.id, leaf), None)
+
     def leaves(self) -> tuple[Leaf, ...]:
-        passes = self._passes.values()
-        return tuple(Leaf(x.parcel.id, x.leaf, not x.parcel.is_lost, x.result) for x in passes)
+        return tuple(
+            Leaf(
+                id,
+                leaf,
+                not each.parcel.is_lost,
+                each.results[leaf] if each.is_checked else None,
+                len(each.leaves),
+            )
+            for (id, leaf), each in self._passes.items()
+        )
 
     def require_progress(self) -> None:
         """Other hosts take over a leaf that hangs, so none of them would ever notice."""
         for each in self._running:
             if each.closed_at is not None and self._clock() - each.closed_at > self._watchdog:
+                leaf = (each.left or each.leaves)[0]
                 raise Unavailable(
-                    f"This host's pass for {each.parcel.id.name_of(each.leaf)} still hangs, "
+                    f"This host's pass for {each.parcel.id.name_of(leaf)} still hangs, "
                     f"{self._watchdog:g} s after the other hosts finished that step."
                 )
 
     def room(self) -> int:
         """A leaf that is late may hang, so none is claimed to wait behind it."""
-        due = {kind: self._clock() - seconds for kind, seconds in self._leaf_seconds.items()}
-        lates = (due.get(x.parcel.id.is_held_out, math.inf) - x.began for x in self._running)
-        ending = sum(abs(late) <= LEAD_SECONDS for late in lates)
+        ending = sum(abs(self._seconds_left(each)) <= LEAD_SECONDS for each in self._running)
         return max(self._replicas.free() + ending - len(self._waiting), 0)
 
     def advance(self) -> None:
@@ -129,16 +147,51 @@ class Passes:
         if self._awaited and self._awaited not in ready and not self._waiting:
             self._copies.aim_at(self._awaited)
 
+    def _take(self, claim: Claim) -> None:
+        new = _Pass([], Parcel(claim.id))
+        for leaf in claim.leaves:
+            earlier = self._passes.get((claim.id, leaf))
+            if earlier and not earlier.parcel.is_lost:
+                continue
+            if earlier:
+                self._outbox.discard(earlier.parcel)
+            new.leaves.append(leaf)
+            self._passes[claim.id, leaf] = new
+        if new.leaves:
+            self._waiting.append(new)
+
+    def _seconds_left(self, each: _Pass) -> float:
+        a_leaf = self._leaf_seconds.get(each.parcel.id.is_held_out, math.inf)
+        return each.began + max(len(each.left), 1) * a_leaf - self._clock()
+
     def _begin(self, each: _Pass, copy: int) -> None:
         self._waiting.remove(each)
         self._running.add(each)
-        each.copy, each.began, id = copy, self._clock(), each.parcel.id
+        # Or a step's checks would all fall on a first leaf, whose kernels add to no sum.
+        each.copy, each.gives_from = copy, random.randrange(len(each.leaves))
+        self._run_a_leaf(each)
+
+    def _run_a_leaf(self, each: _Pass) -> None:
+        assert each.copy is not None
+        leaf, *later = each.left or [NO_LEAF]
+        each.began, each.is_closing, id = self._clock(), not later, each.parcel.id
         on_frame, on_result = partial(self._on_frame, each), partial(self._on_result, each)
         attempt, rows, checks = self._open[id].attempt, self._open[id].rows, self._checks
         # A held-out leaf lacks most kinds of call, so it would count as their turn with no check.
-        request = None if id.is_held_out else checks.request()
+        is_watched = not (id.is_held_out or leaf == NO_LEAF)
+        request = checks.request(len(each.results) >= each.gives_from) if is_watched else None
         each.newly_read = self._replicas.run(
-            id, attempt, each.leaf, copy, on_frame, on_result, request, checks.on_observed, rows
+            id,
+            attempt,
+            leaf,
+            each.copy,
+            on_frame,
+            on_result,
+            request,
+            checks.on_observed,
+            rows,
+            tuple(each.results),
+            each.is_closing,
         )
 
     def _on_frame(self, each: _Pass, frame: Frame, payload: Bytes) -> None:
@@ -152,11 +205,15 @@ class Passes:
     def _on_result(self, each: _Pass, result: LeafResult | None) -> None:
         assert each.copy is not None
         self.moves += 1
-        self._running.remove(each)
         if result:
             self._leaf_seconds[each.parcel.id.is_held_out] = self._clock() - each.began
-        if result and not each.parcel.is_discarded:
-            each.ended = result
+            each.results[each.left[0]] = result
+        if result and not (each.is_closing or each.parcel.is_discarded):
+            self._run_a_leaf(each)
+            return
+        self._running.remove(each)
+        if not (each.left or each.parcel.is_discarded):
+            each.has_ended = True
             self._check(each)
         self._copies.end_reading(each.copy)
         self.advance()
@@ -171,9 +228,9 @@ class Passes:
     def _check(self, each: _Pass) -> None:
         """It vouches for what was read before it began."""
         assert each.copy is not None
-        frames, result = len(each.parcel.frames), each.ended
+        frames, has_ended = len(each.parcel.frames), each.has_ended
         read, only = each.newly_read(), None
-        if each.checked and not result:  # A frame was rounded with its own shard's quanta too.
+        if each.checked and not has_ended:  # A frame was rounded with its own shard's quanta too.
             only = {kept.frame.shard for kept in each.parcel.frames[each.checked :]}
             only.update(shard.number for shard in self._shards if shard.info.name in read)
         each.unchecked, each.checked, each.is_checking = 0, frames, True
@@ -181,8 +238,8 @@ class Passes:
         def on_checked() -> None:
             each.is_checking = False
             self._outbox.release(each.parcel, frames)
-            if result:
-                each.result = result
+            if has_ended:
+                each.is_checked = True
                 self._changed()
             elif each in self._running:
                 self._check_if_due(each)

@@ -73,7 +73,7 @@ class HostProcess:
         self._loop, self._me, self._note_move = loop, me.name, note_move
         self._table = Table(Serial(), 0)
         self._moves, self._is_advancing = 0, False
-        self._capacity = shape.capacity
+        self._capacity, self._sums = shape.capacity, shape.replicas * shape.has_sum
         self._held = HeldRequests(loop)
         self._disk = DiskShares(job.spec, shape, me.name)
         self._reports = Reports(loop, self._state, send)
@@ -160,6 +160,8 @@ class HostProcess:
             self._owner.follow(self._table)
             self._copies.follow(commit.passes)
             self._passes.follow(commit.passes, self._table.claims, commit.goes_first)
+        if table.is_leaving:
+            self._passes.cut_short()
         self._reports.follow(self._table)
 
     def _state(self) -> Report:
@@ -182,6 +184,7 @@ class HostProcess:
             self._owner.moves,
             checked=self._checks.checked(),
             capacity=self._capacity,
+            sums=self._sums,
         )
 
     def _changed(self) -> None:

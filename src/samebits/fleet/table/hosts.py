@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 from samebits.fleet.messages import Claim, Member, Report, Serial
 
+_LEAVES_IN_A_MEAN = 8
+
 
 class FleetHost(NamedTuple):
     """A host that the log names. One with a notice must be gone when it `leaves_at`."""
@@ -31,6 +33,7 @@ class HostView:
     unseen_claims: list[Claim] = field(default_factory=list)
     told: Serial = field(default_factory=Serial)
     leaf_seconds: float = 0.0  # of its last leaf
+    mean_seconds: float = 0.0  # of its last few
 
     @property
     def name(self) -> str:
@@ -47,6 +50,10 @@ class HostView:
     @property
     def room(self) -> int:
         return self.report.room - len(self.unseen_claims)
+
+    def note_leaf(self, seconds: float) -> None:
+        mean = self.mean_seconds or seconds
+        self.leaf_seconds, self.mean_seconds = seconds, mean + (seconds - mean) / _LEAVES_IN_A_MEAN
 
     def take(self, report: Report, now: float) -> bool:
         """Returns whether the report is news."""

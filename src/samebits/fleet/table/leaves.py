@@ -1,8 +1,12 @@
-"""Which host computes each leaf. A leaf that some total lacks is given out until all have it."""
+"""Which host computes each leaf. A leaf that some total lacks is given out until all have it.
+
+A host with a sum gets a parcel of several leaves, but only of those that nobody has had yet. A leaf
+that is given out again travels alone, so it fits every total that lacks it.
+"""
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from statistics import median
+from statistics import fmean, median
 
 from samebits.fleet.messages import Claim, LeafResult, Serial, TryId
 from samebits.fleet.table.hosts import HostView
@@ -13,6 +17,8 @@ REPORT_LAG = 1.0
 # In usual leaves' times: a late leaf gets a backup on a host that would idle, or before other work.
 LATE, OVERDUE = 1.5, 3.0
 LEAVERS_MARGIN = 1.3  # times its last leaf, which must fit in a leaver's notice
+PARCEL_SHARE = 0.7  # of a replica's even part of the leaves that are left
+MOST_PARCEL_SECONDS = 120.0  # A hung parcel is found only after its time.
 _TIMES_KEPT = 64
 
 
@@ -23,9 +29,14 @@ class TryLeaves:
         self.id, self.count = id, count
         self.results: dict[int, tuple[str, LeafResult]] = {}
         self.added = 0  # a bit for each leaf that every total has
+        self.begun = 0  # a bit for each that some total has
         self.coming: dict[int, set[str]] = {}  # from these hosts
         self.coming_at: dict[int, float] = {}  # when it last was
         self.due_from: dict[int, float] = {}  # when it was last given out, or an heir came for it
+        self.others_seconds: dict[int, float] = {}  # of the other leaves in its parcel
+
+    def is_new(self, leaf: int) -> bool:
+        return not (leaf in self.coming_at or leaf in self.results or self.begun >> leaf & 1)
 
     def lacking(self) -> Iterator[int]:
         for leaf in range(self.count):
@@ -59,17 +70,19 @@ class Leaves:
         for each in self.tries.values():
             each.coming = {}
         for host in hosts:
-            coming = [(claim.id, claim.leaf) for claim in host.unseen_claims]
+            coming = [(x.id, leaf, x.count) for x in host.unseen_claims for leaf in x.leaves]
             for leaf in host.report.leaves:
                 if leaf.coming:
-                    coming.append((leaf.id, leaf.leaf))
+                    coming.append((leaf.id, leaf.leaf, leaf.among))
                 if leaf.result and leaf.id in self.tries:
                     self._note_result(host, self.tries[leaf.id], leaf.leaf, leaf.result)
-            for id, number in coming:
+            for id, number, among in coming:
                 if leaves := self.tries.get(id):
                     leaves.coming.setdefault(number, set()).add(host.name)
                     leaves.coming_at[number] = now
-                    leaves.due_from.setdefault(number, now)
+                    if number not in leaves.others_seconds:
+                        leaves.due_from[number] = now
+                        leaves.others_seconds[number] = (among - 1) * self._seconds_on(host)
 
     def put_off(self, now: float) -> None:
         """While an heir is getting its shard and the frames, no leaf is late for want of them."""
@@ -78,32 +91,55 @@ class Leaves:
 
     def give_out(self, hosts: Iterable[HostView], last_step: int, now: float) -> None:
         """The fastest hosts get the older step's leaves."""
+        hosts = list(hosts)
+        replicas = sum(host.report.sums or 1 for host in hosts)
         free = sorted((host for host in hosts if host.room > 0), key=lambda x: x.leaf_seconds)
         tries = [each for each in self.tries.values() if each.id.step <= last_step]
         for leaves, leaf in self._by_urgency(tries, now) if free else ():
             able = (host for host in free if self._can_take(host, leaves, leaf, now))
             if host := next(able, None):
-                host.unseen_claims.append(Claim(self._next_serial(), leaves.id, leaf))
-                leaves.coming.setdefault(leaf, set()).add(host.name)
-                leaves.coming_at[leaf] = leaves.due_from[leaf] = now
+                count = self._parcel_from(leaf, leaves, host, replicas)
+                host.unseen_claims.append(Claim(self._next_serial(), leaves.id, leaf, count))
+                for each in range(leaf, leaf + count):
+                    leaves.coming.setdefault(each, set()).add(host.name)
+                    leaves.coming_at[each] = leaves.due_from[each] = now
+                    leaves.others_seconds[each] = (count - 1) * self._seconds_on(host)
                 if not (free := [host for host in free if host.room > 0]):
                     return
 
     def give_spares(self, hosts: Iterable[HostView], last_step: int, now: float) -> None:
-        """An idle host that owes spot checks computes a leaf that another has. Nobody awaits it."""
+        """An idle host that owes spot checks computes a leaf that another has. Nobody awaits it.
+
+        It is the last, which is in no parcel of several leaves that it could keep from fitting.
+        """
         tries = [each for each in self.tries.values() if 0 < each.id.step <= last_step]
         for host in hosts:
             if not host.report.checked.owes or host.room <= 0 or host.unseen_claims:
                 continue
             begun = {each.id for each in host.report.leaves}
-            able = (x for x in reversed(tries) if self._can_take(host, x, 0, now))
+            able = (x for x in reversed(tries) if self._can_take(host, x, x.count - 1, now))
             if (leaves := next(able, None)) and leaves.id not in begun:
-                host.unseen_claims.append(Claim(self._next_serial(), leaves.id, 0))
+                host.unseen_claims.append(Claim(self._next_serial(), leaves.id, leaves.count - 1))
 
     def is_awaited(self, host: str) -> bool:
         """Whether some total lacks a leaf that this host is bringing."""
         tries = self.tries.values()
         return any(host in x.coming.get(leaf, ()) for x in tries for leaf in x.lacking())
+
+    def _parcel_from(self, first: int, leaves: TryLeaves, host: HostView, replicas: int) -> int:
+        """How many leaves it has. Parcels shrink, so that all hosts end the step together."""
+        if leaves.id.is_held_out or host.host.is_leaving or not leaves.is_new(first):
+            return 1
+        if not (host.report.sums and host.mean_seconds):
+            return 1
+        new = [leaf for leaf in range(first, leaves.count) if leaves.is_new(leaf)]
+        share = PARCEL_SHARE * len(new) / replicas * fmean(self._times)
+        most = max(int(min(share, MOST_PARCEL_SECONDS) / self._seconds_on(host)), 1)
+        return sum(leaf == first + at for at, leaf in enumerate(new[:most]))
+
+    def _seconds_on(self, host: HostView) -> float:
+        """For a leaf. One that seems quicker than the fleet may only have had short rows."""
+        return max(host.mean_seconds, fmean(self._times or [0.0]))
 
     def _note_result(
         self, host: HostView, leaves: TryLeaves, leaf: int, result: LeafResult
@@ -111,7 +147,7 @@ class Leaves:
         if leaf not in leaves.results:
             leaves.results[leaf] = host.name, result
             if not leaves.id.is_held_out:
-                host.leaf_seconds = result.seconds
+                host.note_leaf(result.seconds)
                 self._times.append(result.seconds)
         first_host, first = leaves.results[leaf]
         if first_host != host.name and _content(result) != _content(first):
@@ -128,7 +164,8 @@ class Leaves:
         def late(leaves: TryLeaves, factor: float, more: float) -> Iterator[tuple[TryLeaves, int]]:
             for leaf in leaves.lacking() if usual is not None else ():
                 waited = now - leaves.due_from.get(leaf, now)
-                if leaf in leaves.coming and waited > factor * (usual or 0) + more:
+                expected = (usual or 0) + leaves.others_seconds.get(leaf, 0)
+                if leaf in leaves.coming and waited > factor * expected + more:
                     yield leaves, leaf
 
         for leaves in tries:

@@ -188,7 +188,8 @@ class FleetTable:
     def table_for(self, name: str) -> m.Table:
         host = self._hosts[name]
         host.told = self._serial
-        table = m.Table(self._serial, host.report.number, claims=tuple(host.unseen_claims))
+        claims, is_leaving = tuple(host.unseen_claims), host.host.is_leaving
+        table = m.Table(self._serial, host.report.number, claims=claims, is_leaving=is_leaving)
         news = {key: part for key, (at, part) in self._parts.items() if at > host.report.seen}
         conclusions = self.checks.conclusions if name == self._leader else ()
         return replace(table, conclusions=conclusions, digest_only=self._digest_only, **news)
@@ -287,7 +288,9 @@ class FleetTable:
         for leaves in self._leaves.tries.values():
             leaves.added = -1
             for shard in () if leaves.id.is_held_out else self._summed:
-                leaves.added &= self._status.added(shard, leaves.id)
+                added = self._status.added(shard, leaves.id)
+                leaves.added &= added
+                leaves.begun |= added
         owners = enumerate(self._owners.of)
         if any(owner.donor or not self._status.has_state(shard) for shard, owner in owners):
             self._leaves.put_off(now)

@@ -9,21 +9,24 @@ from samebits.fleet.table.table import FleetTable
 from samebits.store.log import rules
 from samebits.store.log.entries import Checkpoint
 from tests.cluster.simulation import fleets
+from tests.cluster.simulation.fleet_hosts import LEAVES, MANY_LEAVES
 from tests.cluster.simulation.promises import Broken
 
 SCHEDULES, CHUNK = 200, 25
-CHUNKS = [(1, first) for first in range(0, SCHEDULES, CHUNK)] + [(0, 0), (0, CHUNK)]
+CHUNKS = [(1, LEAVES, first) for first in range(0, SCHEDULES, CHUNK)]
+CHUNKS += [(0, LEAVES, 0), (0, LEAVES, CHUNK), (1, MANY_LEAVES, 0), (0, MANY_LEAVES, CHUNK)]
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("delay", "first"), CHUNKS)
+@pytest.mark.parametrize(("delay", "leaves", "first"), CHUNKS)
 @pytest.mark.parametrize("kind", fleets.KINDS)
-def test_the_promises_hold_and_training_goes_on(kind, delay, first):
+def test_the_promises_hold_and_training_goes_on(kind, delay, leaves, first):
     for seed in range(first, first + CHUNK):
         try:
-            fleets.run(kind, seed, delay)
+            fleets.run(kind, seed, delay, leaves)
         except Exception as error:
-            error.add_note(f"To see it: python -m {fleets.__name__} '{kind}' {seed} {delay}")
+            words = f"'{kind}' {seed} {delay} {leaves}"
+            error.add_note(f"To see it: python -m {fleets.__name__} {words}")
             raise
 
 
