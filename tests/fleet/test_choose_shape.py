@@ -46,6 +46,12 @@ def test_a_host_without_a_disk_has_memory_for_the_shards_of_half_the_fleet(spec)
     assert chosen(spec, 11, diskless=True).owner_bytes > 2 * state > chosen(spec, 9).owner_bytes
 
 
+def test_a_host_has_a_sum_if_it_has_several_leaves_and_gives_up_nothing_dearer(spec):
+    assert chosen(spec, 30, hosts=4).has_sum and not chosen(spec, 30, hosts=8).has_sum
+    small = chosen(spec, 20, hosts=4)
+    assert (small.has_sum, small.copies, small.recompute) == (False, 2, 0)
+
+
 def test_a_shape_takes_20_gb_of_disk_or_what_there_is(spec):
     ample, small = chosen(spec, 10), chosen(spec, 10, disk=10**8)
     assert ample.disk_bytes + ample.attention_disk_bytes == 20 * 10**9
@@ -72,7 +78,7 @@ def test_every_core_works_on_as_few_leaves_as_can_be(spec, ranks, hosts, wishes,
 def test_the_9b_model_fits_64_hosts_of_32_gib_without_a_second_forward_pass():
     shape = chosen(spec_of("nine_billion.toml", "data.seq=8192", "train.batch=128"), 30.5, 64)
     assert (shape.tp, shape.copies, shape.recompute) == (8, 1, ALL_BLOCKS)
-    assert shape.attention_disk_bytes > 2 * GIB
+    assert shape.attention_disk_bytes > 2 * GIB and not shape.has_sum
 
 
 @pytest.mark.slow

@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from samebits.config import LayoutWishes
 from samebits.errors import NoMemory
+from samebits.fleet import parcels
 from samebits.fleet.compute.memory import RING_BYTES, scratch_values
 from samebits.fleet.compute.replicas import MOST_WAITING_BYTES
 from samebits.fleet.host.fetches import WINDOW_BYTES
 from samebits.fleet.host.memory import CODED_TOTALS, PLAIN_TOTAL
 from samebits.fleet.shape import MOST_DISK_BYTES, Shape
-from samebits.fleet.table.leaves import PARCEL_SHARE
 from samebits.layout.layout import HostShape, Layout
 from samebits.optim import matrices, newton_schulz, optimizer
 from samebits.optim.state_shards import shards_of
@@ -155,7 +155,7 @@ def _with_a_sum(shape: Shape, sizes: "_Sizes", room: Callable[[Shape], int]) -> 
         owner_bytes=max(shape.owner_bytes, sizes.owner),
         spool_bytes=max(shape.spool_bytes, sizes.frames_of_a_parcel),
     )
-    pays = PARCEL_SHARE * sizes.leaves_a_host >= 2 * shape.replicas
+    pays = parcels.SHARE * sizes.leaves_a_host >= 2 * shape.replicas
     return more if pays and room(more) >= 0 else shape
 
 

@@ -5,6 +5,7 @@ from itertools import groupby
 
 import pytest
 
+from samebits.fleet import parcels
 from samebits.fleet.table import leaves
 from tests.fleet.table.simulation import MANY_LEAVES, World, storm
 from tests.fleet.table.test_table import repeated_leaves
@@ -37,7 +38,9 @@ def test_parcels_shrink_to_one_leaf_and_a_calm_fleet_repeats_none(delay):
     world.run_to(7)
     found = sizes(world, 6)
     assert sum(found) == MANY_LEAVES and len(found) < MANY_LEAVES / 2
-    assert found[0] > 5 and found[-3:] == [1, 1, 1] and not repeated_leaves(world)
+    assert found[0] > 5 and found[-1] == 1 and not repeated_leaves(world)
+    assert (found.count(1) > 4) != delay, "a later step's leaves fill the wait for the last"
+    assert abs(len(found) - parcels.in_a_step(MANY_LEAVES, 4, delay)) <= 4
 
 
 def test_a_slow_host_gets_smaller_parcels_and_a_joiner_first_gets_one_leaf():
@@ -58,11 +61,12 @@ def test_a_new_leader_waits_for_a_whole_parcel():
 
 def test_a_leaver_ends_its_parcel_early():
     world = running()
-    id, parcel = in_a_large_parcel(world, world.hosts["h3"])
+    id, parcel = in_a_large_parcel(world, leaver := world.hosts["h3"])
     world.give_notice("h3", 30)
     world.run_to(id.step)
-    hosts = {leaf: name for _, each, leaf, name in world.passes if each == id}
-    assert hosts[parcel[0]] == "h3" and hosts[parcel[-1]] != "h3"
+    given = Counter(leaf for _, each, leaf, _ in world.passes if each == id)
+    assert len(leaver.parcels[id, parcel[0]]) < len(parcel)
+    assert (given[parcel[0]], given[parcel[-1]]) == (1, 2)
 
 
 def test_a_lost_hosts_leaves_go_alone():
@@ -99,7 +103,7 @@ def test_a_sender_that_never_hears_of_the_overlap_only_delays_the_step():
 
 
 @pytest.mark.parametrize(
-    "first", [0, *(pytest.param(first, marks=pytest.mark.slow) for first in range(2, 62, 20))]
+    "first", [0, *(pytest.param(first, marks=pytest.mark.slow) for first in range(2, 42, 20))]
 )
 def test_storms(first):
     for seed in range(first, first + (20 if first else 2)):

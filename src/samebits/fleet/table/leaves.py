@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from statistics import fmean, median
 
+from samebits.fleet import parcels
 from samebits.fleet.messages import Claim, LeafResult, Serial, TryId
 from samebits.fleet.table.hosts import HostView
 from samebits.fleet.table.steps import DifferentSums
@@ -17,8 +18,6 @@ REPORT_LAG = 1.0
 # In usual leaves' times: a late leaf gets a backup on a host that would idle, or before other work.
 LATE, OVERDUE = 1.5, 3.0
 LEAVERS_MARGIN = 1.3  # times its last leaf, which must fit in a leaver's notice
-PARCEL_SHARE = 0.7  # of a replica's even part of the leaves that are left
-MOST_PARCEL_SECONDS = 120.0  # A hung parcel is found only after its time.
 _TIMES_KEPT = 64
 
 
@@ -98,7 +97,7 @@ class Leaves:
         for leaves, leaf in self._by_urgency(tries, now) if free else ():
             able = (host for host in free if self._can_take(host, leaves, leaf, now))
             if host := next(able, None):
-                count = self._parcel_from(leaf, leaves, host, replicas)
+                count = self._parcel_from(leaf, leaves, host, replicas, _has_later(leaves, tries))
                 host.unseen_claims.append(Claim(self._next_serial(), leaves.id, leaf, count))
                 for each in range(leaf, leaf + count):
                     leaves.coming.setdefault(each, set()).add(host.name)
@@ -126,15 +125,19 @@ class Leaves:
         tries = self.tries.values()
         return any(host in x.coming.get(leaf, ()) for x in tries for leaf in x.lacking())
 
-    def _parcel_from(self, first: int, leaves: TryLeaves, host: HostView, replicas: int) -> int:
-        """How many leaves it has. Parcels shrink, so that all hosts end the step together."""
+    def _parcel_from(
+        self, first: int, leaves: TryLeaves, host: HostView, replicas: int, has_later_step: bool
+    ) -> int:
+        """How many leaves it has. A slow host gets as many as if there were more replicas."""
         if leaves.id.is_held_out or host.host.is_leaving or not leaves.is_new(first):
             return 1
         if not (host.report.sums and host.mean_seconds):
             return 1
         new = [leaf for leaf in range(first, leaves.count) if leaves.is_new(leaf)]
-        share = PARCEL_SHARE * len(new) / replicas * fmean(self._times)
-        most = max(int(min(share, MOST_PARCEL_SECONDS) / self._seconds_on(host)), 1)
+        seconds = self._seconds_on(host)
+        slower = seconds / (fmean(self._times) or seconds)
+        most = parcels.size(len(new), leaves.count, replicas * slower, has_later_step)
+        most = min(most, max(int(parcels.MOST_SECONDS / seconds), 1))
         return sum(leaf == first + at for at, leaf in enumerate(new[:most]))
 
     def _seconds_on(self, host: HostView) -> float:
@@ -189,6 +192,10 @@ def has_time(host: HostView, now: float) -> bool:
         return True
     needed = LEAVERS_MARGIN * host.leaf_seconds + REPORT_LAG
     return host.leaf_seconds > 0 and now + needed < host.host.leaves_at
+
+
+def _has_later(leaves: TryLeaves, tries: Iterable[TryLeaves]) -> bool:
+    return any(each.id.step > leaves.id.step for each in tries)
 
 
 def _content(result: LeafResult) -> tuple[object, ...]:

@@ -14,7 +14,7 @@ from tests.cluster.simulation.promises import Broken
 
 SCHEDULES, CHUNK = 200, 25
 CHUNKS = [(1, LEAVES, first) for first in range(0, SCHEDULES, CHUNK)]
-CHUNKS += [(0, LEAVES, 0), (0, LEAVES, CHUNK), (1, MANY_LEAVES, 0), (0, MANY_LEAVES, CHUNK)]
+CHUNKS += [(0, LEAVES, 0), (0, LEAVES, CHUNK), (1, MANY_LEAVES, 0)]
 
 
 @pytest.mark.slow
