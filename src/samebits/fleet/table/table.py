@@ -1,5 +1,6 @@
 """The leader's table. Reports only update what it knows, and `advance` takes the next steps."""
 
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple, TypeVar
 
@@ -326,6 +327,8 @@ class FleetTable:
         summed = _all(self._status.of_try(m.Summed, shard, id) for shard in self._summed)
         if not (summed and (results := self._leaves.tries[id].all_results())):
             return
+        if not (steps.decided or self._has_room_for_an_update()):
+            return
         if not steps.decided:
             self.checks.add(steps.settle(summed, results, self._is_scored(id.step)))
             self._concluded = self._next_serial()
@@ -336,6 +339,15 @@ class FleetTable:
         if settled and ready and record and not self._lacks_a_base():
             files = tuple(file for _, files in ready for file in files)
             self._whole = [prepared for prepared, _ in ready], WholeStep(record, files)
+
+    def _has_room_for_an_update(self) -> bool:
+        """A capacity counts two states. Any that awaits its full save takes half as much again."""
+        unsaved = Counter[str]()
+        for save in self._saves.wanted():
+            for shard in save.missing if save.step < self.step else ():
+                unsaved[self._owners.of[shard].host] += self._shards[shard].size
+        loads, capacities = self._owners.loads(), self._owners.capacities
+        return all(loads[x] + unsaved[x] / 2 <= capacities[x] for x in unsaved if x in capacities)
 
     def _lacks_a_base(self) -> bool:
         """For the first increment. A replay of step 1 alone writes none."""
