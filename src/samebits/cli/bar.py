@@ -12,22 +12,31 @@ from samebits.cli.output import discard_unwritten
 _LINE_SECONDS = 5.0
 
 
+def lines(label: str) -> Callable[[int, int], None]:
+    """A function like that of `progress`, which prints a line every few seconds."""
+    due = time.monotonic() + _LINE_SECONDS
+
+    def line(done: int, total: int) -> None:
+        nonlocal due
+        if time.monotonic() >= due:
+            due = time.monotonic() + _LINE_SECONDS
+            try:
+                click.echo(f"{label}: {done / max(total, 1):.0%}", err=True)
+            except OSError:  # Nobody reads it, which is no reason to give up the work.
+                discard_unwritten()
+
+    return line
+
+
+def reading() -> Callable[[int, int], None]:
+    return lines("Reading the weights")
+
+
 @contextmanager
 def progress(label: str) -> Iterator[Callable[[int, int], None]]:
     """Gives a function to call with the work done so far and its total. It writes to stderr."""
     if not sys.stderr.isatty():
-        due = time.monotonic() + _LINE_SECONDS
-
-        def line(done: int, total: int) -> None:
-            nonlocal due
-            if time.monotonic() >= due:
-                due = time.monotonic() + _LINE_SECONDS
-                try:
-                    click.echo(f"{label}: {done / max(total, 1):.0%}", err=True)
-                except OSError:  # Nobody reads it, which is no reason to give up the work.
-                    discard_unwritten()
-
-        yield line
+        yield lines(label)
         return
     from rich.console import Console
     from rich.progress import Progress

@@ -6,7 +6,7 @@ import click
 import msgspec
 
 from samebits.cli import model_options, options
-from samebits.cli.bar import progress
+from samebits.cli.bar import progress, reading
 from samebits.data.table_kinds import TokenType
 from samebits.inference.evaluation import Score, evaluate
 from samebits.text import printable
@@ -29,6 +29,7 @@ def command(
 
     MODEL is a run, or a Hugging Face name or folder.
     """
+    keys["on_read"] = reading()
     with progress("Evaluating") as on_progress:
         score = evaluate(model, files or None, mask=mask or None, on_progress=on_progress, **keys)
     if as_json:

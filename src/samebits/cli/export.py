@@ -7,7 +7,7 @@ import click
 
 from samebits.audit.inputs import from_script
 from samebits.cli import model_options
-from samebits.cli.bar import progress
+from samebits.cli.bar import progress, reading
 from samebits.cli.options import DISK_FILE, FOLDER
 from samebits.interop.export.export import export
 
@@ -51,7 +51,7 @@ def command(run: str, out_dir: Path | str, script: Path | None, **options: Any) 
         brought = from_script(script)
         options["data"] = brought["job"].data if "job" in brought else brought["data"]
     with progress("Exporting") as on_progress:
-        done = export(run, out_dir, on_progress=on_progress, **options)
+        done = export(run, out_dir, on_progress=on_progress, on_read=reading(), **options)
     steps = ", ".join(map(str, sorted(options["average"])))
     what = f"the mean of steps {steps}" if steps else f"step {done.step}"
     click.echo(f"Wrote {what} to {out_dir}: {', '.join(Path(x).name for x in done.files)}.")

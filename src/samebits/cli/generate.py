@@ -8,6 +8,7 @@ import click
 import msgspec
 
 from samebits.cli import model_options, options
+from samebits.cli.bar import reading
 from samebits.errors import Refused
 from samebits.inference.generation import Completion, generate
 from samebits.inference.loaded import LoadedModel, load
@@ -37,6 +38,7 @@ _CONTROLS = re.compile(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]")
 )
 @click.option("--system", help="The chat's system message. It implies --chat.")
 @click.option("--output", type=options.COUNT, help="Which logits to use, if the model has several.")
+@options.address
 @model_options.to_run
 def command(
     model: str,
@@ -55,6 +57,7 @@ def command(
     """
     prompts += more
     keys["stop"] = stop or None
+    keys["on_read"] = reading()
     before = None if system is None and not chat else _messages("system", system)
     if before is not None and ids:
         raise click.UsageError("A chat is text, so leave out --ids.")
@@ -66,8 +69,10 @@ def command(
 
 def _talk(model: str, history: _Chat, as_json: bool, keys: dict[str, Any]) -> None:
     """Each line is the user's next turn, until the input ends."""
-    loading = {name: keys.pop(name) for name in ("step", "tokenizer", "precision", "threads")}
-    if keys["ranks"] or keys["tp"]:
+    loading = {
+        name: keys.pop(name) for name in ("step", "tokenizer", "precision", "threads", "on_read")
+    }
+    if keys["ranks"] or keys["tp"] or keys["scratch"]:
         raise click.UsageError("A conversation runs in one process. Use --threads.")
     with load(model, **loading) as loaded:
         loaded.tokenizer.chat_template()

@@ -21,11 +21,14 @@ ranks = click.option("--ranks", type=COUNT, help="Processes in all. [default: ch
 term = click.option(
     "--term", type=COUNT, help="Which cross-entropy of the loss to use, if it has several."
 )
+scratch = click.option(
+    "--scratch", metavar="STORE", help="A store where hosts that run this line share the work."
+)
 as_json = click.option("--json", "as_json", is_flag=True, help="Print JSON, one object a line.")
 
 
 def to_run(command: Callable[..., None]) -> Callable[..., None]:
     """The options of every command that runs a model."""
-    for option in reversed((step, tokenizer, precision, ranks, tp, threads, as_json)):
+    for option in reversed((step, tokenizer, precision, ranks, tp, threads, scratch, as_json)):
         command = option(command)
     return command

@@ -8,7 +8,7 @@ import click
 import msgspec
 
 from samebits.cli import model_options
-from samebits.cli.bar import progress
+from samebits.cli.bar import progress, reading
 from samebits.cli.options import FILE
 from samebits.data.bucket import file_at
 from samebits.data.text.documents import Passage, passages
@@ -40,6 +40,7 @@ def command(
     if not documents:
         raise Refused(f"There is no text to score in {', '.join(map(str, files))}.")
     items = [(each.prompt, each.text) if each.prompt else each.text for each in documents]
+    keys["on_read"] = reading()
     with progress("Scoring") as on_progress:
         results = score(model, items, on_progress=on_progress, **keys)
     for document, result in zip(documents, results, strict=True):

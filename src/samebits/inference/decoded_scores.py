@@ -14,6 +14,7 @@ from samebits.graph.graph import Graph
 from samebits.inference.batching import SharedDecoder
 from samebits.inference.hidden_keys import dropped_nodes, is_plain
 from samebits.inference.ranks import RankState
+from samebits.inference.spreading import Tasks
 from samebits.runtime.decoding import cache_bytes, decoded_path
 from samebits.runtime.likelihood import Term, given_targets, keeps_all, read_by
 from samebits.runtime.log_probs import log_probs, softmax_leaves
@@ -22,6 +23,7 @@ from samebits.system import shared
 
 _GROUP_BYTES = 256 << 20  # of the caches of the items that are scored together
 _GROUP_TOKENS = 8192
+_TASK_TOKENS = 2048  # fewer, so that hosts end together
 
 
 class Likelihood(msgspec.Struct, frozen=True):
@@ -130,11 +132,25 @@ def score_rows(
     """The likelihood of each of this replica's rows, by its number."""
     decoder, rows = rank.decoders.get(graph), by_replica[rank.replica]
     found: dict[int, Likelihood] = {}
-    for numbers in _groups(graph, rows):
+    for numbers in _groups(graph, rows, _GROUP_TOKENS):
         scores = _score_together(decoder, graph, [rows[number] for number in numbers], greedy)
         found.update(zip(numbers, scores, strict=True))
         rank.tell(len(numbers))
     return found
+
+
+def as_tasks(graph: Graph, rows: dict[int, Row], greedy: bool) -> Tasks:
+    """The same work in groups of rows, which any host may take."""
+    groups = list(_groups(graph, rows, _TASK_TOKENS))
+
+    def work(rank: RankState, task: int) -> dict[int, Likelihood]:
+        own = [rows[number] for number in groups[task]]
+        scores = _score_together(rank.decoders.get(graph), graph, own, greedy)
+        return dict(zip(groups[task], scores, strict=True))
+
+    tokens = sum(len(row.tokens) for row in rows.values())
+    flops = graph.flops * graph.batch * tokens // graph.types[decoded_path(graph)[0]].size
+    return Tasks(work, [len(group) for group in groups], flops)
 
 
 def require_room(graph: Graph, rows: Sequence[Row], replicas: int) -> None:
@@ -142,7 +158,7 @@ def require_room(graph: Graph, rows: Sequence[Row], replicas: int) -> None:
     shared.require_memory(longest * min(replicas, len(rows)), "Scoring rows of this length")
 
 
-def _groups(graph: Graph, rows: dict[int, Row]) -> Iterator[list[int]]:
+def _groups(graph: Graph, rows: dict[int, Row], most_tokens: int) -> Iterator[list[int]]:
     states = cache_bytes(graph, 0)
     per_token = cache_bytes(graph, 1) - states
     group: list[int] = []
@@ -150,7 +166,7 @@ def _groups(graph: Graph, rows: dict[int, Row]) -> Iterator[list[int]]:
     for number, row in rows.items():
         tokens += len(row.tokens)
         nbytes = states * (len(group) + 1) + per_token * tokens
-        if group and (tokens > _GROUP_TOKENS or nbytes > _GROUP_BYTES):
+        if group and (tokens > most_tokens or nbytes > _GROUP_BYTES):
             yield group
             group, tokens = [], len(row.tokens)
         group.append(number)

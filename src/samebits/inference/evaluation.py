@@ -44,6 +44,7 @@ from samebits.inference.masks import (
 )
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, runner_for
+from samebits.inference.scratch import Request
 from samebits.models.trained.model import Trained
 from samebits.results import held_out, metrics
 from samebits.runtime.likelihood import Term
@@ -91,24 +92,29 @@ def evaluate(
     ranks: int | None = None,
     tp: int | None = None,
     threads: int | None = None,
+    scratch: str | os.PathLike[str] | None = None,
     on_progress: Callable[[int, int], None] = lambda done, total: None,
+    on_read: Callable[[int, int], None] | None = None,
 ) -> Score:
     """The loss of a run, or of a Hugging Face name or folder, on the first `rows` rows of `data`.
 
     `data` is a dataset, or names token or text files to cut into rows of `seq`. Without it, a run
     is evaluated on its held-out set, or else on a sample of its training data, and on each
     of its named held-out sets. `term` names one of a loss's several cross-entropies for the
-    perplexity, by its number in the result's `terms`.
+    perplexity, by its number in the result's `terms`. Hosts that make this call with one `scratch`
+    store share its rows.
     """
     if rows is not None and rows < 1:
         raise Refused(f"rows must be at least 1, not {rows}.")
     for option, value in {"mask": mask, "dtype": dtype, "field": field}.items():
         if value is not None and not _names_files(data):
             raise Refused(f"--{option} needs files. Name those that it is for, or leave it out.")
-    counts = {"ranks": ranks, "tp": tp, "threads": threads}
-    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
+    counts = {"ranks": ranks, "tp": tp, "threads": threads, "scratch": scratch}
+    runner = runner_for(
+        source, step=step, tokenizer=tokenizer, precision=precision, on_read=on_read, **counts
+    )
     trained, asked = runner.trained, rows
-    with tempfile.TemporaryDirectory(prefix="samebits-") as scratch:
+    with tempfile.TemporaryDirectory(prefix="samebits-") as folder:
         if data is None:
             dataset, name = _own_data(trained, seq)
             rows = SAMPLE_ROWS if rows is None and name.startswith("training") else rows
@@ -117,7 +123,7 @@ def evaluate(
             paths = list(map(str, files))
             name = first_few([file.name for file in files], 3)
             if field is not None or all(map(is_text, files)):
-                out = Path(scratch, "text.npy")
+                out = Path(folder, "text.npy")
                 pack = "documents" in trained.graph.fields
                 if field is None:
                     field = trained_field(trained.sources.data, files)
@@ -172,7 +178,8 @@ def _score(
 ) -> Score:
     dataset = runner.as_read(to_score(dataset))
     # The run's own data is read as the run read it.
-    as_trained = dataset.seal() == runner.trained.data or own
+    seal = dataset.seal()
+    as_trained = seal == runner.trained.data or own
     unread = unread_fields(runner.trained, dataset)
     fields = dict(dataset.fields)
     unused = "documents" in fields and "documents" not in runner.trained.graph.fields
@@ -187,9 +194,9 @@ def _score(
             raise
         term, unnamed = None, refusal.candidates  # The loss and the metrics need no choice.
     rows = len(dataset) if rows is None else min(rows, len(dataset))
-    parts = runner.over_rows(
-        graph, rows, partial(_totals, graph, term, dataset, as_trained, unread), on_progress
-    )
+    work = partial(_totals, graph, term, dataset, as_trained, unread)
+    request = Request({"evaluated data": (seal, as_trained), "term": number}, list[metrics.Total])
+    parts = runner.over_rows(graph, rows, work, on_progress, request=request)
     loss, *rest = map(metrics.add, zip(*parts, strict=True))
     if not loss.targets:
         raise Refused(f"No target in {name} counts: every one is masked.")

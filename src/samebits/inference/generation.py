@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from samebits.calls.caches import Cache
+from samebits.calls.group import Sharing
 from samebits.config import PrecisionName, convert
 from samebits.data.chunks import fingerprint_of
 from samebits.data.text.messages import Messages
@@ -18,12 +19,14 @@ from samebits.data.text.tokenizer import Tokenizer
 from samebits.data.text.tokenizer_hashes import lost_tokenizer
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
+from samebits.inference import splitting
 from samebits.inference.choices import chosen_output, require_no_temperature, with_output
 from samebits.inference.detokenizer import Detokenizer
 from samebits.inference.hidden_keys import HiddenKeys
 from samebits.inference.lengths import decoded_limit
 from samebits.inference.prompts import Prompt, encode, has_text, listed, require_known
-from samebits.inference.ranks import RankState
+from samebits.inference.quantized import require_room_to_quantize
+from samebits.inference.ranks import RankState, arrange
 from samebits.inference.runner import Runner, StrPath, runner_for
 from samebits.inference.sampling import Sampling, choose, penalized
 from samebits.models.trained.lineage import lacking_generation
@@ -90,8 +93,11 @@ def generate(
     ranks: int | None = None,
     tp: int | None = None,
     threads: int | None = None,
+    scratch: StrPath | None = None,
+    address: str | None = None,
     logits: bool = False,
     on_token: Callable[[int, int, str], None] | None = None,
+    on_read: Callable[[int, int], None] | None = None,
 ) -> list[Completion]:
     """A completion for each prompt, from a run or from a Hugging Face name or folder.
 
@@ -100,12 +106,16 @@ def generate(
     and tokens that end a completion; a list with no string takes the place of the tokenizer's end
     tokens. `on_token` gets a prompt's number, its new token and the text that this adds. `output`
     names the logits of a model that has several, by their number in the list that a refusal gives.
+    With a `scratch` store, `tp` hosts that make this call split the model between them.
     """
     options = {"temperature": temperature, "top_k": top_k, "top_p": top_p, "seed": seed}
     sampling = convert(options | {"repetition_penalty": repetition_penalty}, Sampling)
     given = listed(prompts)
-    counts = {"ranks": ranks, "tp": tp, "threads": threads}
-    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
+    _require_fit_to_split(scratch, address, ranks, tp, logits)
+    counts = {"ranks": ranks, "tp": tp, "threads": threads, "scratch": scratch}
+    runner = runner_for(
+        source, step=step, tokenizer=tokenizer, precision=precision, on_read=on_read, **counts
+    )
     trained = runner.trained
     if output is None:
         require_no_temperature(trained)
@@ -129,10 +139,16 @@ def generate(
     hidden = HiddenKeys(graph)
     hidden.require_none([task.prompt for task in tasks], "Prompt {}")
 
-    layout = runner.arrange(graph, -(-len(tasks) // _WORTH_A_REPLICA))
+    hosts = tp if runner.scratch and tp else 1
+    if runner.scratch:
+        graph.check_degree(hosts)
+        require_room_to_quantize(graph, 1 / hosts)
+        layout = arrange(graph, 1, 1, threads, 1)
+    else:
+        layout = runner.arrange(graph, -(-len(tasks) // _WORTH_A_REPLICA))
     by_replica = [tasks[replica :: layout.replicas] for replica in range(layout.replicas)]
     cache = sum(cache_bytes(graph, size) for own in by_replica for size in _capacities(own))
-    shared.require_memory(cache, "The cache for so many prompts and tokens")
+    shared.require_memory(cache // hosts, "The cache for so many prompts and tokens")
     leaves = softmax_leaves(graph)
     request = _Request(graph, sampling, loaded, stop_tokens, strings, logits, leaves, by_replica)
 
@@ -141,14 +157,49 @@ def generate(
             for each in new_tokens:
                 on_token(*each)
 
-    parts = runner.run(
-        graph, layout, partial(_work, request), on_message, decodes=True, exclusive=False
-    )
+    work = partial(_work, request)
+    if runner.scratch:
+        listens_at = splitting.usable(address)
+        results = runner.scratch.agree(graph, _facts(request) | {"tp": hosts})
+        split = splitting.Split(
+            results, graph, trained.weights, hosts, layout.threads, listens_at, splitting.PATIENCE
+        )
+        kind = tuple[list[_NewTokens], dict[int, Completion]]
+        parts = [splitting.run_split(split, work, kind, on_message, runner.on_read)]
+        trained.require_proven()
+    else:
+        parts = runner.run(graph, layout, work, on_message, decodes=True, exclusive=False)
     done = {number: completion for part in parts for number, completion in part.items()}
     completions = [done[task.number] for task in tasks]
     fed = [(*x.prompt, *x.sampled[:-1]) for x in completions]
     hidden.require_none(fed, "The completion of prompt {}")
     return completions
+
+
+def _require_fit_to_split(
+    scratch: StrPath | None, address: str | None, ranks: int | None, tp: int | None, logits: bool
+) -> None:
+    if scratch is None:
+        if address is not None:
+            raise Refused("--address is for hosts that meet in a --scratch store.")
+    elif tp in (None, 1) or ranks is not None:
+        raise Refused(
+            "With --scratch, each host is one rank. Give their number, 2 or more, as --tp, and "
+            "leave out --ranks."
+        )
+    elif logits:
+        raise Refused("Hosts that split a model return `log_probs`, but not `logits`.")
+
+
+def _facts(request: _Request) -> dict[str, object]:
+    """What decides the completions, apart from the model."""
+    tokenizer, vocab = request.tokenizer, vocabulary(request.graph)
+    return {
+        "tokenizer": tokenizer and tokenizer.decode(list(range(min(vocab, tokenizer.vocab)))),
+        "prompts or max_tokens": request.tasks,
+        "sampling": request.sampling,
+        "stops": (sorted(request.stop_tokens), request.stop_strings),
+    }
 
 
 class _Sequence:
@@ -217,7 +268,7 @@ def _work(request: _Request, rank: RankState) -> dict[int, Completion]:
                     done[sequence.task.number] = running.pop(cache).completion()
                     decoder.finish(cache, sequence.tokens)
             rank.tell(new_tokens)
-    return done if rank.group.index == 0 else {}
+    return {} if rank.group.index and isinstance(rank.group, Sharing) else done
 
 
 def _capacities(tasks: Iterable[_Task]) -> list[int]:

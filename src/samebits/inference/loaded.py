@@ -20,6 +20,7 @@ from samebits.inference.ranks import Arrangement, Programs, RankState, Result, a
 from samebits.inference.runner import Runner, StrPath
 from samebits.inference.weights import Weights, load_weights
 from samebits.models.trained.model import Trained
+from samebits.store.checkpoints.masters import OnRead
 from samebits.store.log.held_out import HeldOut
 
 
@@ -42,11 +43,13 @@ class LoadedModel(Runner):
         precision: PrecisionName | None,
         threads: int | None,
         weights: Weights | None = None,
+        on_read: OnRead | None = None,
     ) -> None:
-        super().__init__(source, step, tokenizer, precision)
+        super().__init__(source, step, tokenizer, precision, on_read=on_read)
         self._layout = arrange(self.trained.graph, 1, 1, threads, 1)
         if weights is None:
-            weights = load_weights(self.trained.graph, self.trained.weights, self._layout.threads)
+            graph, stored = self.trained.graph, self.trained.weights
+            weights = load_weights(graph, stored, self._layout.threads, self.on_read)
             self.trained.require_proven()
         # Its packed weights fit only one instruction set, whichever its callers use.
         self._lock = partial(using_threads, self._layout.threads, instruction_set())
@@ -125,9 +128,10 @@ def load(
     tokenizer: StrPath | None = None,
     precision: PrecisionName | None = None,
     threads: int | None = None,
+    on_read: OnRead | None = None,
 ) -> LoadedModel:
     """Loads a run, or a Hugging Face name or folder, into this process. It may use all cores."""
-    model = LoadedModel(source, step, tokenizer, precision, threads)
+    model = LoadedModel(source, step, tokenizer, precision, threads, on_read=on_read)
     model.read_tokenizer()
     model.trained = _without_its_run(model.trained)
     return model

@@ -19,6 +19,7 @@ from samebits.interop.pytorch.model import Imported
 from samebits.models.trained.addresses import holds_weights
 from samebits.models.trained.model import Trained
 from samebits.sources import Sources
+from samebits.store.checkpoints.masters import OnRead
 from samebits.store.log.records import has_log
 from samebits.userfiles import expanded
 
@@ -27,11 +28,15 @@ _PUBLISHED_SEQ = 1024
 _PROBED = 8  # tokens
 
 
-def open_model(source: str | os.PathLike[str], step: int | None = None) -> Trained:
+def open_model(
+    source: str | os.PathLike[str],
+    step: int | None = None,
+    on_read: OnRead = lambda done, total: None,
+) -> Trained:
     """A run, by its store, or a published model, by its Hugging Face name or folder."""
     name = os.fspath(source)
     if not holds_weights(name) and ("://" in name or _holds_a_run(name)):
-        return Trained.from_run(name, step)
+        return Trained.from_run(name, step, on_read)
     if step is not None:
         raise Refused(f"{name} is not a run, so it has no step {step}.")
     try:

@@ -11,13 +11,13 @@ from samebits.runtime.decoder import Decoder
 from samebits.system import shared
 
 
-def require_room_to_quantize(graph: Graph, copies: int) -> None:
+def require_room_to_quantize(graph: Graph, copies: float) -> None:
     if PRECISIONS[graph.precision].linear is Format.INT8:
         layers = (info for info in graph.parameters if info.name not in graph.expert_weights)
         matrices = (info.shape for info in layers if info.downcast)
         isa = kernels.instruction_set()
         sizes = (math.prod(panels.shape(n, [k], 1, Format.INT8, isa)) for n, k in matrices)
-        shared.require_memory(4 * copies * sum(sizes), "Quantizing the weights")
+        shared.require_memory(int(4 * copies * sum(sizes)), "Quantizing the weights")
 
 
 def quantize(graph: Graph, weights: Weights, quantized: Weights) -> None:

@@ -12,11 +12,12 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference.batching import Decoders
 from samebits.inference.quantized import quantize, require_room_to_quantize
-from samebits.inference.weights import Weights, load_apart
+from samebits.inference.weights import Read, Weights, load_apart
 from samebits.models.trained.model import WeightReader
 from samebits.runtime.likelihood import Term
 from samebits.runtime.program import Forward
 from samebits.runtime.scoring import Scorer
+from samebits.store.checkpoints.masters import OnRead
 from samebits.system import machine, processes
 from samebits.tensor_parallel.shared_memory import GroupMemory, SharedGroup
 from samebits.training.spawn import RankProcess, run_ranks
@@ -99,10 +100,10 @@ def arrange(
     return Arrangement(ranks // tp, tp, threads or max(1, cores // ranks))
 
 
-def micro_batch(graph: Graph, leaves: int, layout: Arrangement) -> int:
+def micro_batch(graph: Graph, leaves: int, replicas: int) -> int:
     """How many of `leaves` a replica takes at a time: enough to pay for packing the weights."""
     targets = graph.types[graph.mask].size // graph.leaves
-    return max(1, min(_MICRO_BATCH_TARGETS // targets, graph.leaves, leaves // layout.replicas))
+    return max(1, min(_MICRO_BATCH_TARGETS // targets, graph.leaves, leaves // replicas))
 
 
 def run_on_ranks(
@@ -111,25 +112,26 @@ def run_on_ranks(
     layout: Arrangement,
     work: Callable[[RankState], Result],
     on_message: Callable[[Any], None],
+    on_read: OnRead,
     decodes: bool = False,
 ) -> list[Result]:
     """What `work` returns for each replica."""
     count = layout.replicas * layout.tp
-    quantized: Weights = {}  # The ranks inherit it.
+    weights: Weights = {}  # The ranks inherit both.
+    quantized: Weights = {}
     if decodes:
         require_room_to_quantize(graph, 1 if layout.tp == 1 else layout.replicas)
 
-    def prepare(host: int) -> tuple[Weights, list[GroupMemory]]:
-        groups = [GroupMemory(layout.tp) for _ in range(layout.replicas)]
-        weights = load_apart(graph, source, count * layout.threads)
+    def load(tell: Callable[[Any], None]) -> None:
+        threads = count * layout.threads
+        weights.update(load_apart(graph, source, threads, lambda *read: tell(Read(*read))))
         if decodes and layout.replicas > 1 and layout.tp == 1:
             quantize(graph, weights, quantized)
-        return weights, groups
 
-    def be_rank(
-        host: int, rank: int, memory: tuple[Weights, list[GroupMemory]], process: RankProcess
-    ) -> Result:
-        weights, groups = memory
+    def prepare(host: int) -> list[GroupMemory]:
+        return [GroupMemory(layout.tp) for _ in range(layout.replicas)]
+
+    def be_rank(host: int, rank: int, groups: list[GroupMemory], process: RankProcess) -> Result:
         kernels.configure(threads=layout.threads)
         selftest.check()
         replica, index = divmod(rank, layout.tp)
@@ -139,5 +141,13 @@ def run_on_ranks(
         decoders.quantized.update(quantized)
         return work(RankState(replica, group, weights, tell, Programs(), decoders))
 
-    results = run_ranks([count], prepare, be_rank, threads=layout.threads, on_message=on_message)
+    def hear(message: Any) -> None:
+        if isinstance(message, Read):
+            on_read(*message)
+        else:
+            on_message(message)
+
+    results = run_ranks(
+        [count], prepare, be_rank, threads=layout.threads, on_message=hear, before=load
+    )
     return results[:: layout.tp]

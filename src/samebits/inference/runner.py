@@ -5,6 +5,7 @@ import os
 import threading
 from collections import ChainMap
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -30,7 +31,10 @@ from samebits.inference.ranks import (
     micro_batch,
     run_on_ranks,
 )
+from samebits.inference.scratch import Request, Scratch
+from samebits.inference.spreading import LEAST_PARTS, Tasks, spread
 from samebits.models.trained.model import Trained
+from samebits.store.checkpoints.masters import OnRead
 
 StrPath = str | os.PathLike[str]
 
@@ -47,14 +51,18 @@ class Runner:
         ranks: int | None = None,
         tp: int | None = None,
         threads: int | None = None,
+        scratch: StrPath | None = None,
+        on_read: OnRead | None = None,
     ) -> None:
         selftest.check()  # This process too computes: it traces the model and finishes the results.
-        trained = source if isinstance(source, Trained) else open_model(source, step)
+        self.on_read = on_read or (lambda done, total: None)
+        trained = source if isinstance(source, Trained) else open_model(source, step, self.on_read)
         self.trained = trained
         if precision not in (None, trained.train.precision):
             graph = trained.graph_for(trained.graph.fields, precision)
             train = replace(trained.train, precision=graph.precision)
             self.trained = dataclasses.replace(trained, train=train, graph=graph)
+        self.scratch = None if scratch is None else Scratch(scratch, self.trained)
         self._chosen, self._asked = tokenizer, (ranks, tp, threads)
         self._graphs: dict[object, Graph] = {}
         self._tokenizer: Tokenizer | Refused | None = None
@@ -109,7 +117,17 @@ class Runner:
         return data
 
     def arrange(self, graph: Graph, tasks: int) -> Arrangement:
-        return arrange(graph, *self._asked, tasks)
+        if self.scratch is None:
+            return arrange(graph, *self._asked, tasks)
+        ranks, tp, threads = self._asked
+        if tp not in (None, 1):
+            raise Refused("With --scratch, each rank takes rows of its own. Leave out --tp.")
+        # There may be many hosts, so with few tasks a rank gets several threads.
+        return arrange(graph, ranks, 1, threads, -(-tasks // LEAST_PARTS))
+
+    def replicas_to_fill(self, layout: Arrangement) -> int:
+        """Hosts that share the work must cut it alike, whatever their layouts."""
+        return 1 if self.scratch else layout.replicas
 
     def run(
         self,
@@ -124,7 +142,8 @@ class Runner:
 
         Work that `decodes` uses the decoder of `graph`. `exclusive` work overlaps no other.
         """
-        results = run_on_ranks(graph, self.trained.weights, layout, work, on_message, decodes)
+        weights = self.trained.weights
+        results = run_on_ranks(graph, weights, layout, work, on_message, self.on_read, decodes)
         self.trained.require_proven()
         return results
 
@@ -135,12 +154,17 @@ class Runner:
         work: Callable[[RankState, Span], Result],
         on_progress: Callable[[int, int], None] = lambda done, total: None,
         most: int | None = None,
+        request: Request | None = None,
     ) -> list[Result]:
         """What `work` returns for each micro-batch, of up to `most` of the first `rows` rows."""
         leaves = -(-rows // graph.leaf_rows)
         layout = self.arrange(graph, leaves)
-        most = most or graph.leaf_rows * micro_batch(graph, leaves, layout)
+        most = most or graph.leaf_rows * micro_batch(graph, leaves, self.replicas_to_fill(layout))
         spans = [Span(first, min(first + most, rows)) for first in range(0, rows, most)]
+        if self.scratch and request:
+            sizes, flops = [span.size for span in spans], graph.flops * rows
+            tasks = Tasks(lambda rank, number: work(rank, spans[number]), sizes, flops)
+            return self.spread(self.scratch, graph, layout, tasks, request, on_progress)
 
         def own_share(rank: RankState) -> dict[Span, Result]:
             found = {}
@@ -151,6 +175,23 @@ class Runner:
 
         found = ChainMap(*self.run(graph, layout, own_share, counting(on_progress, rows)))
         return [found[span] for span in spans]
+
+    def spread(
+        self,
+        scratch: Scratch,
+        graph: Graph,
+        layout: Arrangement,
+        tasks: Tasks,
+        request: Request,
+        on_progress: Callable[[int, int], None],
+        decodes: bool = False,
+    ) -> list[Any]:
+        """Each task's result, from whichever host has computed it."""
+        results = scratch.agree(graph, {**request.facts, "rows": tasks.rows})
+        run = partial(self.run, graph, layout, decodes=decodes)
+        found = spread(results, tasks, request.result, run, on_progress)
+        self.trained.require_proven()
+        return found
 
 
 def runner_for(source: StrPath | Runner, **options: Any) -> Runner:

@@ -21,6 +21,7 @@ from samebits.inference.choices import chosen_term, with_output
 from samebits.inference.decoded_scores import (
     Likelihood,
     Row,
+    as_tasks,
     decodes_alike,
     padded,
     require_room,
@@ -30,6 +31,7 @@ from samebits.inference.lengths import MAX_POSITIONS, context_length, decoded_li
 from samebits.inference.masks import require_plain, require_within_mask, unread_fields
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
+from samebits.inference.scratch import Request
 from samebits.models.trained.model import Trained
 from samebits.runtime.likelihood import Term, read_by
 from samebits.system import shared
@@ -49,16 +51,21 @@ def score(
     ranks: int | None = None,
     tp: int | None = None,
     threads: int | None = None,
+    scratch: StrPath | None = None,
     on_progress: Callable[[int, int], None] = lambda done, total: None,
+    on_read: Callable[[int, int], None] | None = None,
 ) -> list[Likelihood]:
     """A log-likelihood for each item, from a run or from a Hugging Face name or folder.
 
     An item is text or a list of tokens; a (prompt, answer) pair of those, whose answer is scored;
     or a chat, whose assistant's turns are. `items` may also be a dataset, or a dict of arrays.
     `term` names one of a loss's several cross-entropies, by its number in a refusal's list.
+    Hosts that make this call with one `scratch` store share its items.
     """
-    counts = {"ranks": ranks, "tp": tp, "threads": threads}
-    runner = runner_for(source, step=step, tokenizer=tokenizer, precision=precision, **counts)
+    counts = {"ranks": ranks, "tp": tp, "threads": threads, "scratch": scratch}
+    runner = runner_for(
+        source, step=step, tokenizer=tokenizer, precision=precision, on_read=on_read, **counts
+    )
     scored = _scored_term(runner.trained, runner.trained.graph, term)
     decoded = with_output(runner.trained, scored.logits)
     trained = runner.trained if term is None else decoded
@@ -157,9 +164,16 @@ def _score_decoded(
     """Each replica gets about as many tokens. Rows that begin alike stay together."""
     layout = runner.arrange(graph, len(rows))
     require_room(graph, rows, layout.replicas)
+    ordered = dict(sorted(enumerate(rows), key=lambda each: tuple(each[1].tokens)))
+    if runner.scratch:
+        tasks = as_tasks(graph, ordered, greedy)
+        request = Request({"items": rows, "greedy": greedy}, dict[int, Likelihood])
+        return _in_order(
+            runner.spread(runner.scratch, graph, layout, tasks, request, on_progress, decodes=True)
+        )
     by_replica: list[dict[int, Row]] = [{} for _ in range(layout.replicas)]
     total, done = sum(len(row.tokens) for row in rows) + 1, 0
-    for number, row in sorted(enumerate(rows), key=lambda each: tuple(each[1].tokens)):
+    for number, row in ordered.items():
         by_replica[(done + len(row.tokens) // 2) * layout.replicas // total][number] = row
         done += len(row.tokens)
     work = partial(score_rows, graph, by_replica, greedy)
@@ -178,10 +192,11 @@ def _score_padded(
 ) -> list[Likelihood]:
     """Runs the training graph on whole rows."""
     layout = runner.arrange(trained.graph, math.ceil(len(data) / trained.graph.leaf_rows))
-    data.seal()
+    facts = {"scored data": data.seal(), "term": number, "greedy": greedy}
     graph = runner.graph_for(runner.fields_of(data))
     term = _scored_term(runner.trained, graph, number)
-    rows, unread = _micro_batch_rows(graph, term, len(data), layout), unread_fields(trained, data)
+    rows = _micro_batch_rows(runner, graph, term, len(data), layout)
+    unread = unread_fields(trained, data)
 
     def work(rank: RankState, span: Span) -> list[Likelihood]:
         # Copies of the last row fill out the last micro-batch.
@@ -196,7 +211,9 @@ def _score_padded(
             found.append(Likelihood(0 - float(losses[row]), int(counts[row]), is_greedy))
         return found
 
-    parts = runner.over_rows(graph, len(data), work, on_progress, most=rows)
+    parts = runner.over_rows(
+        graph, len(data), work, on_progress, rows, Request(facts, list[Likelihood])
+    )
     return [each for part in parts for each in part]
 
 
@@ -275,10 +292,13 @@ def _require_short(trained: Trained, rows: Sequence[Row], limit: int) -> None:
             )
 
 
-def _micro_batch_rows(graph: Graph, term: Term, total: int, layout: Arrangement) -> int:
+def _micro_batch_rows(
+    runner: Runner, graph: Graph, term: Term, total: int, layout: Arrangement
+) -> int:
     """All micro-batches have as many, so that they share a program."""
-    leaves = math.ceil(total / layout.replicas) * layout.replicas // graph.leaf_rows
-    rows = graph.leaf_rows * micro_batch(graph, leaves, layout)
+    replicas = runner.replicas_to_fill(layout)
+    leaves = math.ceil(total / replicas) * replicas // graph.leaf_rows
+    rows = graph.leaf_rows * micro_batch(graph, leaves, replicas)
     logits = 4 * graph.types[term.logits].size // graph.batch * rows
     shared.require_memory(logits * min(layout.replicas, total), "Scoring rows of this length")
     return graph.leaf_rows * math.ceil(total / math.ceil(total / rows) / graph.leaf_rows)

@@ -151,8 +151,11 @@ class Lowering:
         """The parameter as float32. Products read the working copy itself, from `b.weights`."""
         b, info = self.b, self._parameters[name]
         if name not in b.weights:
-            whole = b.outside(f"weight/{name}", info.shape, info.copy_dtype)
-            b.weights[name] = b.own(whole, 0) if info.split else whole
+            # A rank that decodes on a host of its own holds only its own rows.
+            holders = b.tp_size if info.split and b.decoding and not b.shares else 1
+            shape = (info.shape[0] // holders, *info.shape[1:]) if holders > 1 else info.shape
+            held = b.outside(f"weight/{name}", shape, info.copy_dtype)
+            b.weights[name] = b.own(held, 0) if info.split and holders == 1 else held
             b.call(_announce, b.run, name)
         if not info.downcast:
             return b.weights[name]

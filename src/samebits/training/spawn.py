@@ -115,13 +115,15 @@ def run_ranks(
     *,
     threads: int = 1,
     on_message: Tell = lambda _: None,
+    before: Callable[[Tell], None] = lambda _: None,
 ) -> list[Result]:
     """What `work(host, rank, prepare(host), process)` returns on each rank, host by host.
 
     `prepare` runs once for each host, before the ranks fork. The first failure ends them all.
-    `process.tell(message)` calls `on_message(message)` in the caller.
+    `process.tell(message)` calls `on_message(message)` in the caller. So does the function that
+    `before` gets, which runs once before any `prepare`, and in the same process.
     """
-    run = partial(_run_ranks, ranks_per_host, prepare, work, threads)
+    run = partial(_run_ranks, ranks_per_host, prepare, work, threads, before)
     with closing(RowServer()) as rows:
         here = partial(run, on_loop=rows.serve_in)
         return run_clean(run, on_message, on_loop=rows.serve_in, here=here)
@@ -132,12 +134,14 @@ def _run_ranks(
     prepare: Callable[[int], Memory],
     work: Callable[[int, int, Memory, RankProcess], Result],
     threads: int,
+    before: Callable[[Tell], None],
     tell: Tell,
     on_loop: Callable[[Loop], None] = lambda _: None,
 ) -> list[Result]:
     require_files(sum(ranks_per_host))
     hosts = [host for host, count in enumerate(ranks_per_host) for _ in range(count)]
     inherited = Inherited()
+    before(tell)
     memories = {host: prepare(host) for host in dict.fromkeys(hosts)}
     secret = os.urandom(32)
     load = len(hosts) * threads / machine.core_count()

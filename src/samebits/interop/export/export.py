@@ -69,6 +69,7 @@ def export(
     data: Source | None = None,
     as_class: str | None = None,
     on_progress: Callable[[int, int], None] = lambda done, total: None,
+    on_read: Callable[[int, int], None] = lambda done, total: None,
 ) -> Exported:
     """Writes the last checkpoint, or that of `step`, to the folder `out`.
 
@@ -87,7 +88,7 @@ def export(
     chosen = named_class(as_class)
     place = destination(out)
     is_config = expanded(run).is_file()
-    checkpoints, dataset = _checkpoints(run, step, average)
+    checkpoints, dataset = _checkpoints(run, step, average, on_read)
     if data is not None:
         dataset = as_dataset(data)
     trained = checkpoints[-1]
@@ -228,7 +229,10 @@ def _files_beside(
 
 
 def _checkpoints(
-    run: str | os.PathLike[str], step: int | None, average: Sequence[int]
+    run: str | os.PathLike[str],
+    step: int | None,
+    average: Sequence[int],
+    on_read: Callable[[int, int], None],
 ) -> tuple[list[Trained], Dataset | None]:
     """The checkpoints to export, and the data if `run` is a config."""
     if step is not None and average:
@@ -236,7 +240,7 @@ def _checkpoints(
     if len(set(average)) < len(average):
         raise Refused(f"Name each step to average once, unlike {list(average)}.")
     if not expanded(run).is_file():
-        return [Trained.from_run(run, each) for each in sorted(average) or (step,)], None
+        return [Trained.from_run(run, each, on_read) for each in sorted(average) or (step,)], None
     if step or average:
         raise Refused(f"{run} is a config and not a run, so it has no step {step or average[0]}.")
     job, _ = jobs.load(expanded(run))

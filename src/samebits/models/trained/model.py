@@ -7,13 +7,14 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import cached_property, partial
 from pathlib import Path
-from typing import Protocol
+from typing import Protocol, cast
 
 import msgspec
 
 from samebits import models, nn
 from samebits.config import PrecisionName, Table, Train, convert
 from samebits.data import Memo
+from samebits.data.chunks import fingerprint_of
 from samebits.data.document_ends import recorded_ends
 from samebits.data.text.tokenizer import Tokenizer, TokenizerName, load_tokenizer
 from samebits.data.text.tokenizer_hashes import unchanged_tokenizer
@@ -30,7 +31,7 @@ from samebits.models.table import build
 from samebits.optim.optimizer import Floats
 from samebits.sources import Sources
 from samebits.spec import Spec
-from samebits.store.checkpoints.masters import open_masters
+from samebits.store.checkpoints.masters import OnRead, open_masters
 from samebits.store.checkpoints.reading import (
     open_named,
     read_whole,
@@ -77,7 +78,11 @@ class Trained:
     require_proven: Callable[[], None] = lambda: None
 
     @staticmethod
-    def from_run(run: str | os.PathLike[str], step: int | None = None) -> "Trained":
+    def from_run(
+        run: str | os.PathLike[str],
+        step: int | None = None,
+        on_read: OnRead = lambda done, total: None,
+    ) -> "Trained":
         """The kept checkpoint of `step`, or the last one. `run` may be a voided one's folder."""
         log, voided = open_named(run, step)
         if voided:
@@ -96,10 +101,10 @@ class Trained:
             start = Trained.at_start(run, spec, sources, starting or _published(spec, sources))
             return dataclasses.replace(start, spec=spec.hash)
         if voided:
-            checkpoint, masters = voided, open_masters(log, spec, voided)
+            checkpoint, masters = voided, open_masters(log, spec, voided, on_read)
         else:
             log, checkpoint, masters = read_whole(
-                log, step, lambda log, found: (log, found, open_masters(log, spec, found))
+                log, step, lambda log, found: (log, found, open_masters(log, spec, found, on_read))
             )
         state = when_kept(log, voided)[1] if voided else log.state
         if amendments := state.amendments_before(checkpoint.step):
@@ -145,6 +150,11 @@ class Trained:
     @property
     def held_out(self) -> HeldOut:
         return self.measured_on() if self.measured_on else HeldOut.of(self.sources)
+
+    @cached_property
+    def fingerprint(self) -> str:
+        """Of the weights. Those that no checkpoint holds are read for it."""
+        return self.digest or cast("_Initial | models.Weights", self.weights).seal()
 
     @property
     def imported(self) -> bool:
@@ -297,6 +307,10 @@ class _Initial:
     parameters: Mapping[str, ParameterInfo]
     train: Train
     published: models.Weights | None
+
+    def seal(self) -> str:
+        published = None if self.published is None else self.published.seal()
+        return fingerprint_of(self.train.seed, published)
 
     def read(self, name: str, start: int, stop: int) -> Floats:
         if self.published is not None and name in self.published:

@@ -5,6 +5,8 @@ import os
 import tempfile
 import weakref
 from bisect import bisect_left, bisect_right
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from itertools import accumulate
 
@@ -14,7 +16,7 @@ from samebits.errors import Damaged, Refused, Unavailable
 from samebits.graph.blocks import Block, blocks_of
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
-from samebits.store.backends.files import in_threads
+from samebits.store.backends.files import THREADS
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.reading import was_retired
 from samebits.store.checkpoints.retention import kept_for_good
@@ -23,8 +25,12 @@ from samebits.store.log.entries import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.system import local_disk
 
+OnRead = Callable[[int, int], None]  # How much of the weights has been read, and of what total.
 
-def open_masters(log: RunLog, spec: Spec, checkpoint: Checkpoint) -> "StoredMasters | MastersCopy":
+
+def open_masters(
+    log: RunLog, spec: Spec, checkpoint: Checkpoint, on_read: OnRead = lambda done, total: None
+) -> "StoredMasters | MastersCopy":
     """Read in place, unless the run may delete the checkpoint before the reader is done.
 
     An increment's weights have to be computed, so they are copied too.
@@ -33,7 +39,7 @@ def open_masters(log: RunLog, spec: Spec, checkpoint: Checkpoint) -> "StoredMast
     state = log.state
     may_go = state.live and not (state.retention and checkpoint in kept_for_good(state))
     if may_go or checkpoint.is_increment:
-        return MastersCopy(reader, spec)
+        return MastersCopy(reader, spec, on_read)
     return StoredMasters(reader, spec, checkpoint)
 
 
@@ -61,20 +67,32 @@ class StoredMasters:
 class MastersCopy:
     """A copy in a temporary file with no name, so that a killed reader leaves nothing behind."""
 
-    def __init__(self, reader: CheckpointReader, spec: Spec) -> None:
+    def __init__(self, reader: CheckpointReader, spec: Spec, on_read: OnRead) -> None:
         self._shapes = {info.name: info.shape for info in spec.graph.parameters}
         ends = list(accumulate(4 * math.prod(shape) for shape in self._shapes.values()))
         self._starts = dict(zip(self._shapes, [0, *ends], strict=False))
         folder = local_disk.folder() or tempfile.gettempdir()  # /tmp may be in memory
+        done = 0
+
+        def count(nbytes: int) -> None:
+            nonlocal done
+            done += nbytes
+            on_read(done, ends[-1])
+
+        def write(_: int, flat: dict[int, Floats]) -> None:
+            count(self._write({reader.blocks[x]: flat[x] for x in flat}))
+
         try:
             with tempfile.TemporaryFile(prefix="samebits-", dir=folder) as file:
                 descriptor = os.dup(file.fileno())
             weakref.finalize(self, os.close, descriptor)
             self._path = f"/proc/{os.getpid()}/fd/{descriptor}"  # Ranks can open it by this name.
             if reader.manifest.chain:  # Only the digest shows that going forward went right.
-                reader.check(lambda _, flat: self._write({reader.blocks[x]: flat[x] for x in flat}))
+                reader.check(write)
             else:
-                in_threads(partial(self._copy_shard, reader), reader.manifest.shards)
+                with ThreadPoolExecutor(THREADS) as pool:
+                    for size in pool.map(partial(self._copy_shard, reader), reader.manifest.shards):
+                        count(size)
         except OSError as error:
             raise Refused(
                 f"Can't copy the run's weights, {ends[-1]:,} bytes, to "
@@ -86,17 +104,20 @@ class MastersCopy:
         offset = self._offset(name, start)
         return np.fromfile(self._path, np.float32, math.prod(shape), offset=offset).reshape(shape)
 
-    def _copy_shard(self, reader: CheckpointReader, shard: Shard) -> None:
+    def _copy_shard(self, reader: CheckpointReader, shard: Shard) -> int:
         blocks = [reader.blocks[each.id] for each in shard.blocks]
         masters = (arrays[0].reshape(-1) for arrays in reader.read(blocks))
-        self._write(dict(zip(blocks, masters, strict=True)))
+        return self._write(dict(zip(blocks, masters, strict=True)))
 
-    def _write(self, blocks: dict[Block, Floats]) -> None:
+    def _write(self, blocks: dict[Block, Floats]) -> int:
+        """Returns the bytes written."""
+        size = 0
         with open(self._path, "r+b") as file:
             for block, flat in blocks.items():
                 start, stop = (self._offset(block.parameter, x) for x in (block.start, block.stop))
                 file.seek(start)
-                file.write(flat[: (stop - start) // 4].data)
+                size += file.write(flat[: (stop - start) // 4].data)
+        return size
 
     def _offset(self, name: str, row: int) -> int:
         return self._starts[name] + 4 * row * math.prod(self._shapes[name][1:])
