@@ -213,5 +213,6 @@ def test_decoded_logits_equal_the_training_forward_pass(precision, tp):
         found = [decoder.extend(tokens[:, :50]).copy()]
         return found + [decoder.extend(tokens[:, at : at + 1]).copy() for at in range(50, 60)]
 
-    for found in harness.on_members(tp, decode):
+    split_between_hosts = harness.on_members(tp, decode, harness.ThreadGroup)
+    for found in (*harness.on_members(tp, decode), *split_between_hosts):
         assert np.stack(found, 1).tobytes() == expected[:, 49:].tobytes()

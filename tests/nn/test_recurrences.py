@@ -160,6 +160,8 @@ def test_decoded_logits_equal_the_training_forward_pass(precision, tp):
                 assert logits[i].tobytes() == expected[i, starts[i] + counts[i] - 1].tobytes()
 
     harness.on_members(tp, decode)
+    if tp > 1:
+        harness.on_members(tp, decode, harness.ThreadGroup)
 
 
 def test_memory_and_arithmetic_grow_linearly_with_the_row():

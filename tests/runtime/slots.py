@@ -2,11 +2,15 @@
 
 import numpy as np
 
+from samebits.calls.group import Sharing
 from samebits.runtime.decoder import Decoder
 
 
 class Slots:
     def __init__(self, graph, group, weights, count, capacity):
+        if not isinstance(group, Sharing):  # Each host holds only its own rows.
+            split = [info.name for info in graph.parameters if info.split]
+            weights = weights | {x: np.split(weights[x], group.size)[group.index] for x in split}
         self.decoder = Decoder(graph, group, weights, {})
         self.caches = self.decoder.open([capacity] * count)
 

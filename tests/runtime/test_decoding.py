@@ -68,6 +68,8 @@ def test_decoded_logits_equal_the_training_forward_pass(name, precision, tp):
             decoder.extend([[1], [], []])
 
     harness.on_members(tp, decode)
+    if tp > 1:
+        harness.on_members(tp, decode, harness.ThreadGroup)
 
 
 @pytest.mark.parametrize("precision", ["fp32", "bf16"])

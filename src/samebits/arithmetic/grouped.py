@@ -5,7 +5,7 @@ An operand has a row for each route, or one for each token, which all of its rou
 The rows of one expert are gathered into scratch memory, and go through the ordinary `matmul`.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -55,7 +55,7 @@ def _room(scratch: Array, rows: int, like: Array) -> Array:
 def products(
     out: Array,
     x: Array,
-    matrices: Array,
+    matrices: Array | Mapping[int, Array],
     routes: Routes,
     places: range,
     scratch: Sequence[Array],

@@ -140,7 +140,7 @@ def _join(split: Split, tell: Callable[[Any], None]) -> Mesh | None:
     results, listener = split.results, listen(split.address)
     secret = derive_key(agree_on_secret(results.store, None), results.folder)
     ours = f"{address_of(listener)} {os.urandom(8).hex()}".encode()
-    tickets = count(len(results.names("tickets")))
+    tickets = count(sum(name.isdecimal() for name in results.names("tickets")))
     ticket = next(n for n in tickets if results.store.claim(_ticket(results, n), ours) == ours)
     generation, rank = divmod(ticket, split.tp)
     addresses = _addresses(split, ticket - rank, tell)

@@ -44,7 +44,8 @@ class Decoder:
     """Continues any sequences that have a cache in its `pool`.
 
     In int8 it quantizes each weight once, into `quantized`, which other decoders may share. Zero
-    its arrays named "packed/..." if `weights` change.
+    its arrays named "packed/..." if `weights` change. In a group that spans hosts, `weights` have
+    only this rank's rows of each split parameter.
     """
 
     def __init__(

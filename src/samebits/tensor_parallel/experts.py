@@ -34,8 +34,8 @@ def expert_linear(b: Builder, site: Site) -> Lowered:
     chosen = b.rows(site.inputs[2])
     name = site.types[1].parameter
     x = _operand(b, site.inputs[0], site.format, by_token=not by_choice(site.types))
-    weight = whole_matrix(b.weights[name])
-    matrices = weight.reshape(experts, -1, weight.shape[1])
+    weight = whole_matrix(b.weights[name]) if b.shares else b.weights[name]
+    matrices = weight.reshape(experts // _hosts(b), -1, weight.shape[1])
     b.call(check_ids, chosen, experts, f"The experts chosen for {name}")
     out = _product(b, _Product(site.label, site.format, bool(summed)), x, matrices.T, chosen)
 
@@ -46,6 +46,11 @@ def expert_linear(b: Builder, site: Site) -> Lowered:
         return [dx, DenseGradient(_weight_gradient(b, site.format, dy, x, chosen, experts)), None]
 
     return out.reshape(*b.shape(site.type)), backward
+
+
+def _hosts(b: Builder) -> int:
+    """How many divide the matrices between them. Ranks that share memory each read all."""
+    return 1 if b.shares else b.tp_size
 
 
 def _operand(b: Builder, x: View, format: Format, by_token: bool) -> View:
@@ -61,7 +66,8 @@ def _operand(b: Builder, x: View, format: Format, by_token: bool) -> View:
 
 def _product(b: Builder, product: _Product, x: View, matrices: View, chosen: View) -> View:
     """A row for each route, or their sum for each token. No row's bits depend on another row."""
-    experts, inputs, outputs = matrices.shape
+    held, inputs, outputs = matrices.shape
+    experts = held * _hosts(b)
     most = min(chosen.size, grouped.MOST_ROWS)
     scratch = [b.new((most * inputs,)), b.new((1 if product.summed else most * outputs,))]
     arguments = x.operand(product.format), matrices, chosen, scratch, product
@@ -76,7 +82,7 @@ def _product(b: Builder, product: _Product, x: View, matrices: View, chosen: Vie
             first = _own(b, experts).start
             each = experts // b.grain
             own = range(first + span.lo * each, first + span.hi * each)
-            return call(_multiply_by_own_experts, *arguments, own)
+            return call(_multiply_by_own_experts, *arguments, own, first, experts)
 
         results = all_reduce(b, product.label, (chosen.size, outputs), part)
     if not product.summed:
@@ -126,7 +132,11 @@ def _multiply_by_own_experts(
     scratch: Sequence[Array],
     product: _Product,
     own: range,
+    first: int,
+    experts: int,
 ) -> None:
+    """`matrices` are those of the experts from the `first` on."""
     out.fill(0)
     places = range(np.count_nonzero(chosen < own.start), np.count_nonzero(chosen < own.stop))
-    multiply_routes(out, x, matrices, chosen, scratch, product, places)
+    routes, by_expert = grouped.Routes(chosen, experts), dict(enumerate(matrices, first))
+    grouped.products(out, x, by_expert, routes, places, scratch, product.format, product.summed)
