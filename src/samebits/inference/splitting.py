@@ -33,6 +33,7 @@ from samebits.transport.mesh import Mesh, PeerLost
 
 _RESULT = "result"
 _MOST_LOSSES = 5
+_SMALL_SUM_BYTES = 32 << 10  # one token's, which takes less time to send than a round trip
 _LOOK_SECONDS = 0.2
 _NOTICE_SECONDS = 10.0
 _BEATS = 30  # in a time-out
@@ -121,7 +122,7 @@ def _work_in_a_group(
     selftest.check()
     if (mesh := _join(split, tell)) is None:
         return
-    group = MeshGroup(mesh, range(split.tp))
+    group = MeshGroup(mesh, range(split.tp), _SMALL_SUM_BYTES)
     weights = load_weights(
         split.graph, split.weights, split.threads, lambda *read: tell(Read(*read)), group
     )

@@ -19,11 +19,15 @@ from samebits.transport.mesh import Mesh
 
 
 class MeshGroup:
-    """A rank of a group that spans hosts. `ranks` are the group's global ranks, in order."""
+    """A rank of a group that spans hosts. `ranks` are the group's global ranks, in order.
 
-    def __init__(self, mesh: Mesh, ranks: Sequence[int]) -> None:
+    Each rank finishes the whole of a sum of up to `small_bytes`, which saves a round trip.
+    """
+
+    def __init__(self, mesh: Mesh, ranks: Sequence[int], small_bytes: int = 0) -> None:
         self.size, self.index = len(ranks), list(ranks).index(mesh.rank)
         self._mesh, self._ranks = mesh, ranks
+        self._small_bytes = small_bytes
         self._exchanges = 0
 
     def all_reduce(
@@ -37,7 +41,8 @@ class MeshGroup:
         for span, value in zip(subtrees[self.index], values, strict=True):
             fill(span, value)
         edges = [rank * len(result) // self.size for rank in range(self.size + 1)]
-        shares = [slice(*each) for each in pairwise(edges)]
+        is_small = out.nbytes <= self._small_bytes
+        shares = [slice(None) if is_small else slice(*each) for each in pairwise(edges)]
         received = self._exchange(label, [[_rows(x)[share] for x in values] for share in shares])
         rows = shares[self.index]
         terms = [
@@ -48,6 +53,8 @@ class MeshGroup:
         terms += [_rows(addend)[rows] for addend in addends]
         if result[rows].size:
             kernels.add(result[rows], terms, finishing_merges(leaves, self.size, len(addends)))
+        if is_small:
+            return
         received = self._exchange(label, [[result[rows]]] * self.size)
         for share, data in zip(shares, received, strict=True):
             result[share] = data.view(out.dtype).reshape(result[share].shape)
