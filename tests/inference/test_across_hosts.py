@@ -218,25 +218,25 @@ def test_a_split_model_outlives_a_host_and_streams_each_token_once(model, hosts,
 
 
 @pytest.mark.slow
-def test_hosts_get_past_one_that_gave_up_waiting(published, hosts, tmp_path):
+def test_hosts_get_past_one_that_gave_up_waiting(model, hosts, tmp_path):
     prompts = ["a", "a much longer prompt", "a"]
     options = {"max_tokens": 14, "temperature": 0.9, "seed": 3, "threads": 1}
-    line = "generate", published, *prompts, *SAMPLED, "--scratch", tmp_path, "--tp", 2
+    line = "generate", model, *prompts, *SAMPLED, "--scratch", tmp_path, "--tp", 3
     line = *line, "--address", "127.0.0.1"
-    assert "Only 1 of 2 hosts came" in output(hosts.start(*line, fault="lonely"), 75)
-    for host in [hosts.start(*line) for _ in range(2)]:
+    assert "Only 1 of 3 hosts came" in output(hosts.start(*line, fault="lonely"), 75)
+    for host in [hosts.start(*line) for _ in range(3)]:
         output(host)
     late, expected = [], []
     completions = samebits.generate(
-        published,
+        model,
         prompts,
         scratch=tmp_path,
-        tp=2,
+        tp=3,
         address="127.0.0.1",
         on_token=lambda *told: late.append(told),
         **options,
     )
     assert completions == samebits.generate(
-        published, prompts, ranks=1, on_token=lambda *told: expected.append(told), **options
+        model, prompts, ranks=1, on_token=lambda *told: expected.append(told), **options
     )
     assert late == expected

@@ -73,7 +73,9 @@ def test_one_process_goes_forward_to_the_references_state(trained, recipe):
     assert [[x.tobytes() for x in each] for each in found] == [
         [x.tobytes() for x in each] for each in arrays
     ]
-    masters = open_masters(log, job.spec, checkpoint)
+    progress = []
+    masters = open_masters(log, job.spec, checkpoint, lambda *read: progress.append(read))
+    assert progress[0][0] < progress[-1][0] == progress[-1][1]
     for name, (master, *_) in reference.arrays.items():
         assert np.array_equal(masters.read(name, 0, len(master)), master)
 
