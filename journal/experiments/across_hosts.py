@@ -1,4 +1,4 @@
-"""Times eval, score and generate on local hosts of one core each: `across_hosts.py MODEL FOLDER`."""
+"""Times eval, score and generate on hosts of one core: `across_hosts.py MODEL FOLDER`."""
 
 import json
 import os

@@ -12,12 +12,12 @@ from samebits.cli.output import discard_unwritten
 _LINE_SECONDS = 5.0
 
 
-def lines(label: str) -> Callable[[int, int], None]:
+def _lines(label: str, due: float | None) -> Callable[[int, int], None]:
     """A function like that of `progress`, which prints a line every few seconds."""
-    due = time.monotonic() + _LINE_SECONDS
 
     def line(done: int, total: int) -> None:
         nonlocal due
+        due = due or time.monotonic() + _LINE_SECONDS
         if time.monotonic() >= due:
             due = time.monotonic() + _LINE_SECONDS
             try:
@@ -29,14 +29,15 @@ def lines(label: str) -> Callable[[int, int], None]:
 
 
 def reading() -> Callable[[int, int], None]:
-    return lines("Reading the weights")
+    """An `on_read`, which prints only once the reading itself has taken a while."""
+    return _lines("Reading the weights", None)
 
 
 @contextmanager
 def progress(label: str) -> Iterator[Callable[[int, int], None]]:
     """Gives a function to call with the work done so far and its total. It writes to stderr."""
     if not sys.stderr.isatty():
-        yield lines(label)
+        yield _lines(label, time.monotonic() + _LINE_SECONDS)
         return
     from rich.console import Console
     from rich.progress import Progress
