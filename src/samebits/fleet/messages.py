@@ -60,12 +60,16 @@ def masters_of(step: int) -> int:
 
 
 class Member(Struct, frozen=True, array_like=True):
-    """A host that the log names. Other hosts dial its `address`, where it proves its `key`."""
+    """A host that the log names. Other hosts dial its `address`, where it proves its `key`.
+
+    If its machine `is_suspect`, now or earlier in the run, it tests every frame that it adds.
+    """
 
     name: str
     address: str
     key: bytes
     hostname: str = ""
+    is_suspect: bool = False
 
 
 class Ownership(Struct, frozen=True, array_like=True):

@@ -6,6 +6,7 @@ In FILE.errors it writes down each step that was open when it erred. While FILE 
 no turn of its pieces comes, as between two sweeps of a real job. With "grossly", its errors
 are large enough to change a step. With "halts", it hangs before the commit of a step
 in which it has erred. With "adding", backward errs only where it adds to a parcel's sum.
+With "rarely", each of its host processes adds wrongly only once.
 """
 
 import os
@@ -39,7 +40,7 @@ WRONG_KERNELS = KERNELS | {"update": UPDATES, "rebuild": UPDATES, "redo": ("matm
 
 def plant(file):
     """In the ranks for the passes, and else in the host process or the agent."""
-    thread, process = threading.local(), {"step": 0}
+    thread, process, has_erred = threading.local(), {"step": 0}, []
 
     @cache
     def illness_in(step):
@@ -72,7 +73,10 @@ def plant(file):
 
     def add_integers(sums, code, real=_native.add_integers):
         count = real(sums, code)
-        sums[:1] ^= errs_here("reduction")
+        is_rare = "rarely" in illness_in(process["step"])
+        if not (is_rare and has_erred) and errs_here("reduction"):
+            sums[:1] ^= 1
+            has_erred.append(True)
         return count
 
     def decide(spec, step, *rest, real=optimizer.decide):

@@ -177,6 +177,16 @@ def test_an_owner_that_adds_frames_wrongly_commits_nothing_wrong(fleet):
     fleet.check()
 
 
+def test_an_owner_that_adds_wrongly_now_and_then_is_barred_at_its_second_error(fleet):
+    fleet.begin_on(min_hosts=3)
+    fleet.infect(bad := min(fleet.on.keys() - {fleet.leader}), "reduction rarely unchecked")
+    fleet.wait(lambda: fleet.state.checks.faults or len(disputed(fleet)) > 2, "a bar")
+    assert len(disputed(fleet)) == 2
+    fleet.add("d")
+    fleet.bars(bad)
+    fleet.ends_right()
+
+
 def test_an_heir_that_rebuilds_a_shard_wrongly_commits_nothing_wrong(fleet):
     """It owns nothing, and so is the first heir."""
     fleet.overrides = DELAYED

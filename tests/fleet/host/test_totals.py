@@ -92,6 +92,22 @@ def test_a_bit_that_flips_between_two_frames_is_found_and_not_handed_over(total,
             use()
 
 
+@pytest.mark.parametrize("cause", ["its memory", "a sender"])
+def test_a_suspect_is_sure_of_its_own_error_but_takes_no_blame_for_a_senders(cause):
+    total = Total(*tied(), ID, Memory(2**40), tests_frames=True)
+    frame, payload, sender = frame_of(total, 3, (0, 0))
+    if cause == "a sender":
+        frame = replace(frame, parts=tuple(replace(x, sum=x.sum ^ 1) for x in frame.parts[:1]))
+        payload = payload[: frame.parts[0].size]
+        frame = replace(frame, checksum=coding.checksum(payload))
+    total.add(frame, payload, sender)
+    total.add(*frame_of(total, 5, (1, 0)))
+    total.sums[3, 3] ^= cause == "its memory"
+    with pytest.raises(Diverged, match="are not those of the frames") as raised:
+        total.check()
+    assert raised.value.adds_wrongly == (cause == "its memory")
+
+
 @pytest.mark.parametrize("damage", ["zeroed", "swapped in a row", "swapped rows"])
 def test_damage_that_leaves_the_plain_sum_as_it_was_is_found(total, damage):
     sums = np.zeros(total.shard.shape, np.int32)

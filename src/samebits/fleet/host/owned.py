@@ -56,6 +56,7 @@ class Shared:
     generation: int
     hosts: int
     digest_only: int = 0
+    is_suspect: bool = False
 
 
 class _Stored(NamedTuple):
@@ -197,7 +198,7 @@ class OwnedShard:
     def _total(self, id: m.TryId) -> Total | None:
         shared = self._shared
         if id not in self._totals and any(each.id == id for each in shared.commit.open):
-            self._totals[id] = Total(shared.spec, self.shard, id, shared.memory)
+            self._totals[id] = Total(shared.spec, self.shard, id, shared.memory, shared.is_suspect)
         return self._totals.get(id)
 
     def _needs_saving(self, step: int) -> bool:

@@ -102,6 +102,7 @@ class Owner:
             shared.chain = self._new_chain(commit.chain)
         shared.commit, shared.decided = commit, table.decided
         shared.digest_only = table.digest_only
+        shared.is_suspect = any(x.is_suspect for x in roster.members if x.name == self._me)
         shared.unsaved = {save.step: frozenset(save.missing) for save in table.saves or ()}
         shared.generation, shared.hosts = table.serial.generation, len(roster.members)
         if (reads := reads_at_once(max(shared.hosts, 1))) != self._reads_at_once:

@@ -14,7 +14,7 @@ from samebits.fleet import coding, hashes, weight_coding
 from samebits.fleet.host.memory import Memory, Sums
 from samebits.fleet.host.state import State
 from samebits.fleet.host.update import Gradient
-from samebits.fleet.host.wrong_sums import WrongSums
+from samebits.fleet.host.wrong_sums import WrongSums, is_sound
 from samebits.fleet.messages import Serial, Summed, TryId
 from samebits.fleet.transfers import Frame, Term
 from samebits.optim import clipping, quanta
@@ -29,12 +29,18 @@ class ChangedFrame(Diverged):
 
 
 class Total:
-    """Any thread may use it. `leaves` has a bit for each leaf of which it has every term."""
+    """Any thread may use it. `leaves` has a bit for each leaf of which it has every term.
 
-    def __init__(self, spec: Spec, shard: StateShard, id: TryId, memory: Memory) -> None:
+    One that `tests_frames` decodes each by itself first, so that no sender can be the cause if it
+    fails its check.
+    """
+
+    def __init__(
+        self, spec: Spec, shard: StateShard, id: TryId, memory: Memory, tests_frames: bool = False
+    ) -> None:
         self._spec, self.shard, self.id = spec, shard, id
         self._count = spec.leaves(id.step)
-        self._memory = memory
+        self._memory, self._tests_frames = memory, tests_frames
         self.leaves = 0
         self._terms: set[Term] = set()
         self._uses = Counter[int]()  # by leaf
@@ -69,6 +75,10 @@ class Total:
             raise ChangedFrame(str(self._misfit(sender, "it has changed since it was made")))
         if problem := self._problem_with(frame):
             raise self._misfit(sender, problem)
+        if self._tests_frames and not is_sound(frame, payload, self.shard):
+            if is_sound(frame, payload, self.shard):
+                raise self._changed()
+            self._tests_frames = False  # Its sender may be the wrong one.
         with self._lock:
             if self._error:
                 raise self._error
@@ -154,11 +164,13 @@ class Total:
         return None
 
     def _changed(self) -> Diverged:
-        return WrongSums(
+        error = WrongSums(
             f"This host's sums of {self.shard.info.name} in step {self.id.step} are not those of "
             "the frames that it was sent. Nothing of that step was committed. If this happens "
             "again, test that host's memory and processor."
         )
+        error.adds_wrongly = self._tests_frames
+        return error
 
     def _misfit(self, sender: str, problem: str) -> Diverged:
         return Diverged(

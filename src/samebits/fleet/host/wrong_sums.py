@@ -6,12 +6,15 @@ import numpy as np
 
 from samebits.errors import Diverged
 from samebits.fleet import coding, hashes
+from samebits.fleet.transfers import Frame
+from samebits.optim.state_shards import StateShard
 
 
 class WrongSums(Diverged):
     """The host has added or held sums wrongly, and so may have spoiled earlier updates too.
 
-    A sender's wrong check gives the same, so it is sure only if the host `adds_wrongly` by itself.
+    A sender's wrong check gives the same, so it is sure only if the host `adds_wrongly` by itself:
+    in a test of its own, or with frames that it has tested.
     """
 
     adds_wrongly = False
@@ -24,6 +27,23 @@ class WrongSums(Diverged):
             self.adds_wrongly |= _adds_wrongly()
         os.sched_setaffinity(0, cores)
         return self
+
+
+def is_sound(frame: Frame, payload: coding.Payload, shard: StateShard) -> bool:
+    """Whether each part decodes to sums that have its check."""
+    codes = memoryview(payload)
+    for part in frame.parts:
+        if not shard.rows.start <= part.start <= part.stop <= shard.rows.stop:
+            return False
+        sums = np.zeros((part.stop - part.start, *shard.shape[1:]), np.int32)
+        try:
+            coding.add(sums, part.start, [part], codes[: part.size])
+        except ValueError:
+            return False
+        if hashes.of_sums(sums, part.start) != part.sum:
+            return False
+        codes = codes[part.size :]
+    return True
 
 
 def _adds_wrongly() -> bool:

@@ -23,6 +23,7 @@ from samebits.fleet.shape import Shape
 from samebits.fleet.table.hosts import FleetHost
 from samebits.store.log.entries import RunState
 from samebits.trust.authors import steps_of
+from samebits.trust.faults import machine_of
 
 GRACE_STEPS = 2
 USUAL_NOTICE, LONGEST_NOTICE = 30.0, 110.0  # seconds. AWS gives two minutes, and others 30 s.
@@ -43,6 +44,7 @@ class Changes:
         self._members, self._tracker = members, tracker
         self.troubles: dict[str, m.Trouble] = {}
         self.failed_idle: dict[str, m.Pong] = {}  # until the log has their self-tests
+        self.accused: Collection[str] = ()  # the hostnames that the run has ever suspected
         self.last_loss = ""
         self.lacks_joiners = False  # whether the job needs a host that it can't take in
         self._own_host_is_unfit = False
@@ -70,14 +72,15 @@ class Changes:
     def tell_the_table(self) -> None:
         """If too few hosts stay, the job stops, and until then the leavers hand nothing over."""
         hands_over = len(self.staying) >= self._min_hosts
-        hosts = []
+        hosts, accused = [], set(map(machine_of, self.accused))
         for name, stay in self._members.working.items():
             peer, leaves_at = stay.peer, math.inf
             member = self._membership.members.get(name)
             if member and member.pong.leaving and hands_over:
                 leaves_at = self._works_until(member)
             address = f"{peer.address.rpartition(':')[0]}:{peer.ports[0]}"
-            known_as = fleet.Member(name, address, peer.key, peer.hostname)
+            is_suspect = machine_of(peer.hostname) in accused
+            known_as = fleet.Member(name, address, peer.key, peer.hostname, is_suspect)
             capacity = stay.shape.capacity if stay.shape else None
             hosts.append(FleetHost(known_as, stay.ranks * stay.threads, leaves_at, capacity))
         self._leavers = {host.member.name for host in hosts if host.is_leaving}

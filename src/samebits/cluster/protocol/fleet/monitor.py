@@ -120,6 +120,7 @@ class FleetMonitor:
 
     def advance(self, state: RunState) -> None:
         changes, tracker = self._changes, self.tracker
+        changes.accused = state.rechecks.accused
         changes.drop_the_lost()
         self._count_time()
         self.overdue.advance()
