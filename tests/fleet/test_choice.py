@@ -58,6 +58,13 @@ def test_it_needs_integer_sums_and_may_have_held_out_data(tiny_jobs):
     assert serves(job)
 
 
+def test_without_the_delay_each_host_needs_a_long_step(tiny_jobs, monkeypatch):
+    monkeypatch.setattr(choice, "SLOW_LEAF_FLOPS", a_job().spec.graph.flops / 8)
+    assert serves(a_job(delay=0, batch=4)) and serves(a_job(batch=3))
+    why = choice.why_not(a_job(delay=0, batch=3), Settings(), [HOST, HOST], has_checkpoint=False)
+    assert why == "its steps are too quick without train.batch = 4"
+
+
 def test_an_earlier_releases_sums_need_a_checkpoint(tiny_jobs):
     job = a_job()
     job = job.with_spec(replace(job.spec, uncapped_sums=False))

@@ -82,6 +82,16 @@ def test_the_9b_model_fits_64_hosts_of_32_gib_without_a_second_forward_pass():
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("hosts", [32, 64, 256])
+def test_with_adamw_it_fits_20_gb_of_disk_even_if_half_of_the_hosts_go(hosts):
+    adamw = "train.delay=0", "optimizer.kind=adamw"
+    spec = spec_of("nine_billion.toml", "data.seq=8192", "train.batch=384", *adamw)
+    shape = chosen(spec, 30.5, hosts)
+    assert (shape.tp, shape.copies) == (8, 1) and shape.recompute <= ALL_BLOCKS
+    assert shape.capacity > sum(info.real_size for info in spec.graph.parameters) / (hosts / 2)
+
+
+@pytest.mark.slow
 def test_the_9b_model_is_refused_where_neither_disk_nor_memory_holds_its_states():
     spec = spec_of("nine_billion.toml", "data.seq=8192", "train.batch=128")
     with pytest.raises(NoMemory):

@@ -18,6 +18,9 @@ from samebits.spec import Spec
 FEWEST_HOSTS = 2  # A lone host has no change to outlive.
 SLOW_LEAF_FLOPS = 2e12  # about a second on a host, beside which a claim and a commit cost little
 FLOPS_A_VALUE = 6000  # of a leaf, for each value that it streams. Coding then adds under a fifth.
+# For a host in a step, without the delay. With less, the wait for each commit costs more than
+# restarts would. See journal/fleet-without-the-delay.md.
+SLOW_LEAVES_A_STEP = 16
 ON_THE_FLEETS_STEP = ", on the fleet's step"  # after a layout's description
 _MEMORY_BITS = 7  # that count of a host's memory, so that hosts of one kind get one shape
 
@@ -76,6 +79,9 @@ def _obstacles(
         yield "an earlier release's sums can't be streamed before the first checkpoint"
     if (wishes.stages or 1) > 1 or any(host.ranks < (wishes.tp or 1) for host in hosts):
         yield "[layout] spreads a replica over several hosts"
+    least = SLOW_LEAVES_A_STEP * SLOW_LEAF_FLOPS / max(spec.graph.flops, 1)  # rows
+    if not spec.train.delay and least > max(spec.train.batch / len(hosts), spec.graph.leaf_rows):
+        yield f"its steps are too quick without train.batch = {math.ceil(least * len(hosts)):,}"
     if spec.fed:
         yield "it has a feed"
     if settings.trace.first:

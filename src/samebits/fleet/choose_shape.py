@@ -9,8 +9,9 @@ from msgspec.structs import replace
 from samebits.config import LayoutWishes
 from samebits.errors import NoMemory
 from samebits.fleet import parcels
-from samebits.fleet.compute.memory import RING_BYTES, scratch_values
+from samebits.fleet.compute.memory import MOST_ROUNDED, RING_BYTES, scratch_values
 from samebits.fleet.compute.replicas import MOST_WAITING_BYTES
+from samebits.fleet.host.acquire import AHEAD_VALUES
 from samebits.fleet.host.fetches import WINDOW_BYTES
 from samebits.fleet.host.memory import CODED_TOTALS, PLAIN_TOTAL
 from samebits.fleet.shape import MOST_DISK_BYTES, Shape
@@ -34,7 +35,7 @@ LEAST_RESULTS = 2  # of attention, that a replica has in memory on their way to 
 FEWEST_SHORTENED = 2
 ALL_BLOCKS = 1.01  # recomputed, with the leanest output layer, but no second forward pass
 HOST_PROCESS_BYTES = 128 << 20  # beside its tensors
-LEAST_FRAMES = 4  # of the largest shard, that a spool holds in memory
+LEAST_FRAMES = 4  # of the largest matrix, that a spool holds in memory
 
 
 class Memory(NamedTuple):
@@ -217,7 +218,11 @@ class _Sizes:
         hidden = (info for info in trainable if optimizer.is_muon(spec, info))
         shapes = {matrix.shape for info in hidden for matrix in matrices.matrices_of(graph, info)}
         self._muon = 2 * max(map(newton_schulz.scratch_elements, shapes), default=0)
-        self.least_spool = max(int(LEAST_FRAMES * CODED_BYTES * self._largest), 1 << 26)
+        self._largest_plain = max(x.size * (not optimizer.is_muon(spec, x.info)) for x in shards)
+        # A matrix's frames come all at once, however many shards it has.
+        at_once = (x.real_size for x in trainable if x.name in graph.hidden_matrices)
+        burst = max(self._largest, min(max(at_once, default=0), MOST_ROUNDED))
+        self.least_spool = max(int(LEAST_FRAMES * CODED_BYTES * burst), 1 << 26)
         # For a lone host's frames of all open steps. A run's first ones are several times larger.
         self.spool = max(spec.open_steps * graph.leaves * 4 * values, self.least_spool)
 
@@ -238,13 +243,16 @@ class _Sizes:
         waiting += shape.replicas * (self._largest + self._looked_up())
         sums = shape.has_sum * shape.replicas * 4 * self._terms
         fetched = min(WINDOW_BYTES, self._trained_weights)
+        # Every core rebuilds one of the shards that Muon doesn't update, and reads its sums ahead.
+        plain = PREPARING_BYTES * self._largest_plain + min(AHEAD_VALUES, self._all_values)
+        plain *= shape.ranks * shape.threads
         tensors = Memory(
             weights=self._all_weights + (shape.copies - 1) * self._trained_weights,
             activations=shape.ranks * own + shape.replicas * shared,
             streaming=shape.ranks * (rounding + RING_BYTES) + sums + waiting,
             attention=shape.attention_bytes,
             owner=shape.owner_bytes,
-            update=max(PREPARING_BYTES * self._largest + self._muon, fetched),
+            update=max(PREPARING_BYTES * self._largest + self._muon, plain, fetched),
             transfers=min(INTAKE_BYTES, self._trained_weights) + self._largest,
             spool=shape.spool_bytes,
             processes=0,
