@@ -96,11 +96,15 @@ class Fleet:
 
 
 class Relay:
-    """Stands before a host. Of each connection it passes `most` bytes to it, and as many back."""
+    """Stands before a host. Of each connection it passes `most` bytes to it, and as many back.
+
+    It passes a `packet` at a time. Once its `queue` is full, the sender's window closes.
+    """
 
     def __init__(self, fleet, name):
         self.most = {"to": float("inf"), "back": float("inf")}
-        self.packet, self.passed, self.socks = 1 << 16, 0, []
+        self.packet = self.queue = 1 << 16
+        self.passed, self.socks = 0, []
         self._fleet, (self._real, key) = fleet, fleet.members[name]
         self._front = fleet.stack.enter_context(listen(Address(LOOPBACK, 0)))
         self._pumps = []
@@ -117,9 +121,10 @@ class Relay:
         count, data = 0, b""
         while True:
             with suppress(OSError):
-                room = min(self.packet, self.most[way] - count)
-                data = data or (source.recv(room, socket.MSG_DONTWAIT) if room > 0 else b"")
-                sent = target.send(data, socket.MSG_DONTWAIT)
+                if (room := min(self.queue, self.most[way] - count) - len(data)) > 0:
+                    data += source.recv(room, socket.MSG_DONTWAIT)
+            with suppress(OSError):
+                sent = target.send(data[: self.packet], socket.MSG_DONTWAIT)
                 data = data[sent:]
                 count += sent
                 self.passed += sent
@@ -260,7 +265,9 @@ def test_urgent_messages_pass_bulk_ones(fleet, way):
 @pytest.mark.slow
 def test_a_link_that_moves_is_never_stalled_though_one_chunk_takes_many_time_outs(fleet):
     a, b = fleet.add("a", SHORT), fleet.add("b", SHORT)
-    Relay(fleet, "b").packet = 400
+    relay = Relay(fleet, "b")
+    # A slow link closes no window. The kernel would time that, however late this process is.
+    relay.packet, relay.queue = 400, MIB
     fleet.introduce()
     payload = os.urandom(200_000)
     asked = fleet.ask("a", "b", b"", [payload])
