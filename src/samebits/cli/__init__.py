@@ -1,6 +1,7 @@
 """The command line. Each command is a module here, imported only when it is used."""
 
 import errno
+import gc
 import importlib
 import os
 import sys
@@ -35,7 +36,10 @@ class _Commands(click.Group):
             return None
         # Nothing here calls BLAS. Its thread pool would only slow NumPy's import and every fork.
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-        command: click.Command = importlib.import_module(f"{__name__}.{cmd_name}").command
+        name = f"{__name__}.{cmd_name}"
+        if name not in sys.modules:
+            _import_for_good(name)
+        command: click.Command = sys.modules[name].command
         return command
 
     def main(self, *arguments: Any, **options: Any) -> Any:
@@ -48,6 +52,16 @@ class _Commands(click.Group):
                 _fail(error)
             except OSError as error:
                 _fail(_refusal(error))
+
+
+def _import_for_good(name: str) -> None:
+    """Modules are no garbage. Searching them for some, now and at the exit, takes about 0.4 s."""
+    gc.disable()
+    try:
+        importlib.import_module(name)
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 def _refusal(error: OSError) -> SamebitsError:
