@@ -113,8 +113,7 @@ class Miscomputing(Fleet):
             self._fall_ill(f"{phases} self-test")
             self._strike(SIGKILL, "sb-rank")
         if moment == "pair":
-            self._ended(self.running("host", "bad"))
-            self._look()
+            self._see_a_pair_end(may_decide=self.takes_fleet_step and "reduction" in phases)
         self._see_it_barred()
         self._fall_ill(phases)
         for _ in range(self.relapses):  # The user lets it back too soon.
@@ -125,6 +124,18 @@ class Miscomputing(Fleet):
             self._assail(self.random.choice(["erred", "shown"]))
             self._see_it_barred()
         self._settle()
+
+    def _see_a_pair_end(self, may_decide):
+        """Two machines can't outvote each other. But an owner that adds wrongly bars itself."""
+
+        def is_over():
+            if not self.running("host", "bad"):
+                return True
+            status = may_decide and self._status()
+            return status and any(host.confirmed for host in status.spot_checks.suspects)
+
+        self._until(is_over, "two machines to end undecided")
+        self._look()
 
     def _fall_ill(self, phases):
         self._core.with_suffix(".new").write_text(phases)

@@ -12,6 +12,7 @@ import threading
 import time
 from collections import Counter
 from contextlib import ExitStack, suppress
+from functools import partial
 from signal import SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTERM
 
 import msgspec
@@ -510,14 +511,20 @@ class Storm(Recorder):
 
     def _spoil_disks(self):
         """What hosts keep on their local disks is damaged, and then a loss makes them need it."""
-        for how in self.random.sample(local_files.WAYS, len(local_files.WAYS)):
+
+        def spoil_and_kill(how):
             self._idle(self.random.uniform(0, 3))
             pids = [pid for client in self.running("host") for pid in client.processes()]
             files = local_files.spoil(pids, how, random.Random(self.random.random()))
-            self.note("fault", name="local files", how=how, files=files)
             self._idle(self.random.uniform(0, 1))
             self._ended([self._strike(SIGKILL, "")])
             self._calm()
+            return files
+
+        # A lean host may keep nothing on its disk. Its replacement draws another shape.
+        for how in self.random.sample(local_files.WAYS, len(local_files.WAYS)):
+            files = self._until(partial(spoil_and_kill, how), "a local file to damage")
+            self.note("fault", name="local files", how=how, files=files)
 
     def _rot(self):
         """One host's local disk keeps damaging what it is given. The job must outlast that."""

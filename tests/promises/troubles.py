@@ -17,6 +17,7 @@ from tests.promises.storm import Storm
 ILLNESSES = ["crashes", "raises", "hangs", "misreads", "store errors", "flaps"]
 STRANGERS = {"layout.micro_batch": 5, "checkpoint.keep": 1, "cluster.timeout": 77, "eval.every": 5}
 EVAL = ["--seq=8", "--rows=4", "--json"]
+TERMS = 3
 
 
 def agent_in(client):
@@ -103,6 +104,10 @@ class Troubles(Storm):
                 self._ended([self._strike(SIGKILL, "")])
                 self._host()
 
+        def terms(status):
+            outs = status.current.quarantined if status else ()
+            return [out.terms for out in outs if agent_of(out.name) == pid]
+
         def named():
             if illness == "flaps":
                 bad.send(SIGSTOP)
@@ -112,11 +117,14 @@ class Troubles(Storm):
             status = self._status()
             if status and illness == "misreads" and not early:
                 make_it_read(status)
-            names = [out.name for out in status.current.quarantined] if status else []
-            return bad.ended.is_set() or pid in map(agent_of, names)
+            return bad.ended.is_set() or terms(status)
 
-        self._until(named, f"the host that {illness} to be left out")
-        self.call("status page", "status", self.url)
+        # A term may end while a slow reader is at work. The next one is twice as long.
+        for _ in range(TERMS):
+            term = self._until(named, f"the host that {illness} to be left out")
+            self.call("status page", "status", self.url)
+            if bad.ended.is_set() or terms(self._status()) == term:
+                break
         self._progress(lambda hosts: True)
         self.note("contained", client=bad.number)
         self._signal(bad, SIGTERM, "launcher", [bad.pid])
