@@ -37,7 +37,8 @@ def test_the_guide_leads_from_text_to_a_signed_replay_and_an_export(tmp_path, s3
     prepare, init, plan, join, *rest = blocks(jobs.ROOT / "docs/guides/spot-fleet.md", "sh")
     edits = "".join(f"s/^{key} = [0-9]*/{key} = {value}/;" for key, value in SMALLER.items())
     edit = f"sed -i '{edits} s|s3://[a-z-]*|{bucket}|' job.toml"
-    host = replaced(join.strip(), "--notices aws", "--address 127.0.0.1 --ranks 1")  # no cloud here
+    # There is no cloud here, and one host could finish before the other has started.
+    host = replaced(join.strip(), "--notices aws", "--address 127.0.0.1 --ranks 1 --min-hosts 2")
     hosts = f"{host} >other.txt & {host}; wait $!"
     script = "\n".join([prepare, init, edit, plan, hosts, *rest])
     shown = run(tmp_path, "bash", "-euc", replaced(script, "s3://my-bucket", bucket))
