@@ -1,5 +1,6 @@
 """A stand-in for one host's ranks, with a toy model in which any mixed state spoils every block."""
 
+import threading
 from functools import cache
 
 from blake3 import blake3
@@ -11,7 +12,7 @@ from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Difference, Kind, Result, Round
 from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.shards import read_shard
-from samebits.store.checkpoints.snapshot import upload_ticket, write_shards
+from samebits.store.checkpoints.snapshot import Snapshot, upload_ticket
 
 BLOCKS, DIGEST_BYTES = 8, 2048
 SAVE, STOP, TRIAL = 1, 2, 4
@@ -235,8 +236,9 @@ class Ranks:
             return None
         generation, seconds = self.plan.generation, self.world.now - since
         data = [(id, [value.to_bytes(8, "little")]) for id, value in blocks.items()]
+        snapshot = Snapshot(self.index, 1, data, lambda: None, threading.Semaphore())
         try:
-            shards = write_shards(self.host.store, step, generation, self.index, data)
+            shards = snapshot.write(self.host.store, step, generation)
         except Refused as error:
             return self.trouble("error", str(error), error.exit_code)
         except Unavailable as error:
