@@ -2,6 +2,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 SOURCES := pyproject.toml meson.build $(shell find src -type f -not -name '*.pyc' -not -name '*.so')
 PYTEST := $(BIN)/pytest --numprocesses=auto --maxprocesses=28 --dist=worksteal
+# pip would compile bytecode on one core. Some packages hold files for other Pythons, which fail.
+INSTALL := $(BIN)/pip install --quiet --no-compile
+COMPILE := $(BIN)/python -m compileall -qq -j0 .venv/lib || true
 
 .PHONY: install demo test test-all lint wheel
 
@@ -11,11 +14,13 @@ $(BIN)/pip:
 	$(PYTHON) -m venv .venv
 
 .venv/installed: $(SOURCES) | $(BIN)/pip
-	$(BIN)/pip install --quiet .
+	$(INSTALL) .
+	$(COMPILE)
 	touch $@
 
 .venv/installed-%: $(SOURCES) | $(BIN)/pip
-	$(BIN)/pip install --quiet '.[$*]'
+	$(INSTALL) '.[$*]'
+	$(COMPILE)
 	touch .venv/installed $@
 
 demo: .venv/installed
@@ -32,7 +37,7 @@ test: .venv/installed-test
 	$(PYTEST) -m 'not slow'
 
 test-all: .venv/installed-test
-	$(PYTEST)
+	$(PYTEST) --durations=40
 
 lint: .venv/installed-lint .venv/installed-test
 	$(BIN)/ruff check .

@@ -1,3 +1,4 @@
+import gc
 import os
 import signal
 import sys
@@ -65,6 +66,11 @@ def pytest_collection_modifyitems(items):
         others = max((total - len(items)) // (workers - worker) - len(own), 0)
         items += own + rest[:others]
         del rest[:others]
+
+
+def pytest_collection_finish():
+    """Or each full collection would stop a test for as long as it takes to search PyTorch."""
+    gc.freeze()
 
 
 def pytest_collectreport(report):

@@ -1,6 +1,7 @@
 """Other builds of the C module: by Clang, with sanitizers, and for Arm under an emulator."""
 
 import ctypes
+import fcntl
 import os
 import platform
 import shutil
@@ -55,7 +56,8 @@ def build(folder, target, *options, **environment):
     needs.module("mesonbuild")
     path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     setup = [sys.executable, "-m", "mesonbuild.mesonmain", "setup", folder, ROOT, *options]
-    for command in (setup, ["ninja", "-C", folder, target]):
+    ninja = ["ninja", "-C", folder, target]
+    for command in [ninja] if (folder / "build.ninja").exists() else [setup, ninja]:
         subprocess.run(command, check=True, env=os.environ | environment | {"PATH": path})
 
 
@@ -90,6 +92,16 @@ def sanitized(folder, sanitizers, library, optimization):
     return folder / "_native.abi3.so", runtime
 
 
+@pytest.fixture
+def with_address_sanitizer(tmp_path_factory):
+    """It takes minutes of CPU time, so all workers share one build."""
+    folder = tmp_path_factory.getbasetemp()
+    folder = folder.parent if "PYTEST_XDIST_WORKER" in os.environ else folder
+    with (folder / "sanitized.lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        return sanitized(folder / "sanitized", "address,undefined", "libasan.so", 0)
+
+
 @pytest.mark.slow
 @pytest.mark.starts_first
 @pytest.mark.parametrize(
@@ -97,8 +109,8 @@ def sanitized(folder, sanitizers, library, optimization):
     [KERNEL_TESTS[:1], KERNEL_TESTS[1:] + POOL_TESTS, CODER_TESTS, RUN_TESTS[:1], RUN_TESTS[1:]],
     ids=["kernels", "edge cases and threads", "coders", "sent weights", "sent gradients"],
 )
-def test_the_sanitizers_find_nothing(tmp_path, files):
-    module, runtime = sanitized(tmp_path / "build", "address,undefined", "libasan.so", 0)
+def test_the_sanitizers_find_nothing(tmp_path, files, with_address_sanitizer):
+    module, runtime = with_address_sanitizer
     run_tests_on(
         module,
         tmp_path,
@@ -111,6 +123,7 @@ def test_the_sanitizers_find_nothing(tmp_path, files):
 
 
 @pytest.mark.slow
+@pytest.mark.starts_first
 def test_the_threads_have_no_data_race(tmp_path):
     module, runtime = sanitized(tmp_path / "build", "thread", "libtsan.so", 0)
     options = {"LD_PRELOAD": runtime, "TSAN_OPTIONS": "halt_on_error=1"}

@@ -9,6 +9,7 @@ from tests.promises.test_promises import TIMEOUT, edit_entry, events, missed_by_
 
 
 @pytest.mark.slow
+@pytest.mark.starts_first
 def test_lora_with_long_steps_keeps_the_promises_while_hosts_come_and_go(tmp_path):
     storm = Storm(tmp_path, 8, "directory", TIMEOUT, "lora")
     storm.conditions, storm.settings["checkpoint.sums"] = ("long_steps", "upload_turns"), True

@@ -128,6 +128,7 @@ def test_a_reports_page_comes_with_its_facts(place, run, how):
 
 
 @either_way
+@pytest.mark.starts_first
 def test_a_model_whose_download_was_cut_short_trains_to_the_same_bits(place, run, how):
     def digests(model, number, how=None):
         config, url = place.folder / "tune.toml", place.folder / f"tuned-{number}"

@@ -20,6 +20,7 @@ TIMEOUT = 8.0  # long enough that a loaded machine doesn't look like a pause
 
 
 @pytest.mark.slow
+@pytest.mark.starts_first
 def test_a_job_in_a_bucket_keeps_its_promises(tmp_path):
     rounds = ["rough", "twice", "forget", "ambush", "ambush"]
     record = Storm(tmp_path, 2, "bucket", TIMEOUT).run(0, rounds)
