@@ -36,6 +36,12 @@ def test_a_bill_adds_up_the_ramp_and_the_time_that_preemptions_take():
     assert hopeless.seconds == math.inf and hopeless.cost is None
 
 
+def test_a_bill_counts_a_third_of_a_trained_row_for_each_held_out_one():
+    keys = {"train.steps": 10, "train.batch": 8, "data.held_out": 24}
+    found = plan(keys, overrides={"eval.every": 4}, preemptions=1)
+    assert found.run.seconds == pytest.approx((10 + 3) * found.now.step_seconds / found.kept[1])
+
+
 def test_a_fleet_loses_less_to_a_preemption_and_its_replay_takes_the_same_step(monkeypatch):
     without = plan()
     switch.turn_on(monkeypatch.setattr)

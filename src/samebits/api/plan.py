@@ -38,6 +38,7 @@ from samebits.planning.placing import place
 from samebits.planning.remedies import MOST_HOSTS, MOST_RANKS, remedy
 from samebits.planning.steps import expected_step
 from samebits.planning.zones import apart, zone_bytes, zone_shares
+from samebits.results import held_out
 from samebits.spec import Spec
 from samebits.store.checkpoints.chains import (
     LONG_CHAIN,
@@ -282,11 +283,18 @@ def plan(
         checkpoint_bytes(spec) + later_saves * _later_save_bytes(spec) + int(in_chains * sums),
         spec.epochs(job.data),
         _advice(spec, hosts),
-        bill(now, 0, steps, worst.kept),
+        bill(now, 0, steps, worst.kept, _held_out_steps(job, settings)),
         stretch,
         sums,
         first_step if first_step > settings.cluster.watchdog else None,
     )
+
+
+def _held_out_steps(job: Job, settings: config.Settings) -> float:
+    """How many steps' time the run's held-out losses take. A row costs a third of a trained one."""
+    spec, sets = job.draft, job.scored_sets.values()
+    rows = sum(held_out.rows_used(spec.graph, each, settings.eval.batches) for each in sets)
+    return math.ceil(spec.train.steps / settings.eval.every) * rows / (3 * spec.train.batch)
 
 
 def _bill(
@@ -297,10 +305,12 @@ def _bill(
     after: int,
     last: int,
     kept: float,
+    held_out_steps: float = 0.0,
 ) -> Bill:
     ends = (min(max(end, after), last) for end in (0, *(each.last for each in now.ramp), last))
     paces = *(each.step_seconds for each in now.ramp), now.step_seconds
     calm = sum((b - a) * pace for (a, b), pace in zip(pairwise(ends), paces, strict=True))
+    calm += held_out_steps * now.step_seconds
     seconds = calm / kept if kept else math.inf
     hours, tokens = len(shapes) * seconds / 3600, spec.tokens_seen(last) - spec.tokens_seen(after)
     return Bill(
