@@ -41,3 +41,7 @@ We kept the constants. A `BUSY` of 0.61 would fit the first line, and put the se
 
 A host has no more replicas than it gets leaves of two open steps. For the recipe's job on 16 hosts that is six, which left two of eight cores idle, so that 15 hosts were projected to be faster.
 A host's shape may now have fewer replicas, with more threads. Four replicas of two threads cut the projected step from 17.0 to 14.5 s. That is by `THREAD_SCALING`, and wasn't timed.
+
+## Held-out losses
+
+The whole run's time now counts a third of a trained row for each held-out one, which is 2.7% with the default `eval` keys. That is by the count of products, and wasn't timed.
