@@ -1,0 +1,61 @@
+"""Six hosts in two stages have a silent loss, a join and a notice. See lockstep-caches.md.
+
+PYTHONPATH=. python journal/experiments/lockstep_caches/run.py WITHOUT [KEY=VALUE...]
+"""
+
+import os
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import samebits
+from benchmarks.spot import fleet as spot
+from samebits.store.log.entries import Generation
+from samebits.system import machine
+
+HOSTS, STEPS_APART = 6, 5
+WEIGHTS_SECONDS, SAVE_SECONDS = 1.6, 12.5  # in the real fleet's proportions to a leaf
+CONFIG = Path("benchmarks/spot/job.toml")
+SETTINGS = ["model.dim=256", "model.layers=8", "model.ffn=704", "model.vocab=2048"]
+SETTINGS += ["train.batch=24", "train.leaf_rows=2"]
+SETTINGS += ["layout.stages=2", "cluster.timeout=4", *sys.argv[2:]]
+
+os.environ["WITHOUT"], spot.QUICK_LEAVES = sys.argv[1], Path(__file__).parent.resolve()
+sizes, cores = samebits.plan(CONFIG, hosts=HOSTS, ranks=HOSTS, overrides=SETTINGS), machine.cores()
+rates = 2 * sizes.parameters / WEIGHTS_SECONDS, sizes.checkpoint_bytes / SAVE_SECONDS
+line = [f"--config={CONFIG}", "--ranks=1", "--min-hosts=4", *(f"--set={x}" for x in SETTINGS)]
+
+
+def seconds_for(steps):
+    began, goal = time.time(), fleet.log.state.step + steps
+    fleet.wait(lambda: fleet.log.state.step >= goal, f"step {goal}")
+    return time.time() - began
+
+
+with (
+    tempfile.TemporaryDirectory() as folder,
+    spot.SpotFleet(Path(folder), HOSTS + 1, sys.executable, line, *rates) as fleet,
+):
+    for host in range(HOSTS):
+        fleet.start(host, cores[host % len(cores)])
+        time.sleep(0 if host else 5)  # so that host 0 leads
+    seconds_for(3)
+    calm = seconds_for(3) / 3
+    print(f"without {sys.argv[1]}: a calm step {calm:.1f} s")
+    changes = {
+        "silent loss": lambda: fleet.take(HOSTS - 1),
+        "join": lambda: fleet.start(HOSTS, cores[(HOSTS - 1) % len(cores)]),
+        "notice": lambda: fleet.warn(HOSTS - 2),
+    }
+    for name, change in changes.items():
+        time.sleep(calm / 3)
+        change()
+        print(f"  {name}: {STEPS_APART} steps in {seconds_for(STEPS_APART):.1f} s", flush=True)
+    for record in fleet.log.history():
+        if isinstance(record.entry, Generation):
+            print(f"  generation {record.entry.number}: {record.entry.cause}")
+        elif loading := getattr(record.entry, "loading", None):
+            sizes = (x.nbytes >> 20 for x in (loading.own, loading.peers, loading.store))
+            print(f"    load {loading.checked:.1f} s; MiB from own, peers, store:", *sizes)
+    print("  step 20:", fleet.log.steps()[19].digest[:12])
