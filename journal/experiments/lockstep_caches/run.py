@@ -14,7 +14,7 @@ from benchmarks.spot import fleet as spot
 from samebits.store.log.entries import Generation
 from samebits.system import machine
 
-HOSTS, STEPS_APART = 6, 5
+HOSTS, STEPS_AFTER = 6, 4
 WEIGHTS_SECONDS, SAVE_SECONDS = 1.6, 12.5  # in the real fleet's proportions to a leaf
 CONFIG = Path("benchmarks/spot/job.toml")
 SETTINGS = ["model.dim=256", "model.layers=8", "model.ffn=704", "model.vocab=2048"]
@@ -25,6 +25,10 @@ os.environ["WITHOUT"], spot.QUICK_LEAVES = sys.argv[1], Path(__file__).parent.re
 sizes, cores = samebits.plan(CONFIG, hosts=HOSTS, ranks=HOSTS, overrides=SETTINGS), machine.cores()
 rates = 2 * sizes.parameters / WEIGHTS_SECONDS, sizes.checkpoint_bytes / SAVE_SECONDS
 line = [f"--config={CONFIG}", "--ranks=1", "--min-hosts=4", *(f"--set={x}" for x in SETTINGS)]
+
+
+def wait_for_hosts(count):
+    fleet.wait(lambda: (now := fleet.log.state.current) and len(now.hosts) == count, "the hosts")
 
 
 def seconds_for(steps):
@@ -40,22 +44,27 @@ with (
     for host in range(HOSTS):
         fleet.start(host, cores[host % len(cores)])
         time.sleep(0 if host else 5)  # so that host 0 leads
+    wait_for_hosts(HOSTS)
     seconds_for(3)
-    calm = seconds_for(3) / 3
+    calm = seconds_for(4) / 4
     print(f"without {sys.argv[1]}: a calm step {calm:.1f} s")
-    changes = {
-        "silent loss": lambda: fleet.take(HOSTS - 1),
-        "join": lambda: fleet.start(HOSTS, cores[(HOSTS - 1) % len(cores)]),
-        "notice": lambda: fleet.warn(HOSTS - 2),
-    }
-    for name, change in changes.items():
+    changes = [
+        ("silent loss", lambda: fleet.take(HOSTS - 1), HOSTS - 1),
+        ("join", lambda: fleet.start(HOSTS, cores[(HOSTS - 1) % len(cores)]), HOSTS),
+        ("notice", lambda: fleet.warn(HOSTS - 2), HOSTS - 1),
+    ]
+    for name, change, hosts in changes:
+        began, first = time.time(), fleet.log.state.step
         time.sleep(calm / 3)
         change()
-        print(f"  {name}: {STEPS_APART} steps in {seconds_for(STEPS_APART):.1f} s", flush=True)
+        wait_for_hosts(hosts)
+        seconds_for(STEPS_AFTER)
+        steps, seconds = fleet.log.state.step - first, time.time() - began
+        print(f"  {name}: {steps} steps in {seconds:.1f} s, {seconds - steps * calm:.1f} s lost")
     for record in fleet.log.history():
         if isinstance(record.entry, Generation):
             print(f"  generation {record.entry.number}: {record.entry.cause}")
         elif loading := getattr(record.entry, "loading", None):
             sizes = (x.nbytes >> 20 for x in (loading.own, loading.peers, loading.store))
             print(f"    load {loading.checked:.1f} s; MiB from own, peers, store:", *sizes)
-    print("  step 20:", fleet.log.steps()[19].digest[:12])
+    print("  step 18:", fleet.log.steps()[17].digest[:12])
