@@ -12,7 +12,8 @@ import time
 from itertools import count, pairwise
 from statistics import fmean, median
 
-from samebits.api.plan import Rates, _situation
+from samebits.api.plan import _situation
+from samebits.api.plan_report import Rates
 from samebits.job import resolve
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout

@@ -8,7 +8,8 @@ import click
 import msgspec
 
 from samebits import text
-from samebits.api.plan import USUAL_LINK_GBIT, Bill, Plan, Rates, Situation, plan
+from samebits.api.plan import plan
+from samebits.api.plan_report import USUAL_LINK_GBIT, Bill, Plan, Rates, Situation
 from samebits.cli import options
 from samebits.cli.display import without_a_fleet
 from samebits.fleet.choice import ON_THE_FLEETS_STEP
