@@ -8,13 +8,12 @@ from pathlib import Path
 
 import pytest
 
-from samebits.layout.layout import NO_SEAT
 from samebits.store.checkpoints.local_copies import HeldFiles
 from samebits.store.log.entries import Generation, Steps
 from samebits.system import local_disk
 from tests.cluster.real import agent_of, kill, session
 from tests.cluster.test_faults_in_passes import kill_host_of, notes
-from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, verified, with_increments
+from tests.cluster.test_increments import DELAYED, INTEGER, SUMS, with_increments
 from tests.processes import descendants
 
 pytestmark = pytest.mark.slow
@@ -115,24 +114,6 @@ def test_a_loss_during_muons_long_part_leaves_the_others_their_state_and_weights
     assert loading.computing and not loading.sent
     assert loading.own.nbytes and loading.store.nbytes
     run.stop()
-
-
-def test_an_eighth_host_owns_nothing_until_an_owner_is_lost(run):
-    run.overrides = (*DELAYED, "layout.tp=1")
-    settings = SUMS | {"checkpoint__seconds": 1}
-    launchers = [run.join(1, **settings) for _ in range(7)]
-    seats = run.goes_on(7).current.layout["seats"]
-    run.join(1, **settings)
-    state = run.goes_on(8)
-    assert state.current.layout["seats"] == [*seats, NO_SEAT]
-    *_, loading = (entry.loading for entry in run.entries(Steps) if entry.loading)
-    assert not loading.peers.nbytes + loading.store.nbytes
-    run.wait(lambda: run.state.full_checkpoints[-1].generation == state.generation, "a full save")
-    launchers[1].terminate()
-    launchers[1].ends_with(75)
-    assert NO_SEAT not in run.goes_on(7).current.layout["seats"]
-    run.stop()
-    verified(run.url)
 
 
 def zero_held_directions(agent):

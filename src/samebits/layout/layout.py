@@ -68,7 +68,7 @@ class Layout(msgspec.Struct, frozen=True, dict=True):
     stages: tuple[StageLayout, ...] = ()  # none, or at least two
     known_sizes: KnownSizes | None = None  # which make the next choice of stages quick
     # A number for each host, which it keeps through resizes. See `zero.partition.in_seat_order`.
-    # A host with `NO_SEAT` computes, but owns no state.
+    # A leaver that hands over its state has `NO_SEAT`. It computes, but owns no state.
     seats: tuple[int, ...] = ()
 
     @cached_property

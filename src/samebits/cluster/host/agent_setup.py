@@ -87,7 +87,6 @@ def setup_of(launch: Launch, me: Peer, planner: Planner) -> Setup:
         damaged=launch.damaged,
         full_bytes=checkpoint_bytes(job.spec) if job.spec.graph.integer_sums else 0,
         fed=bool(job.spec.fed),
-        has_delay=bool(job.spec.train.delay),
         has_held_out=job.held_out is not None or bool(job.held_out_sets),
         remote=launch.store.backend.remote,
         place=planner.place,

@@ -122,7 +122,6 @@ class Setup(Struct, frozen=True):
     unamended: Settings | None = None  # if amendments have changed `settings`
     remote: bool = False
     fed: bool = False
-    has_delay: bool = False
     has_held_out: bool = False
     put_off: tuple[Gap, ...] = ()  # unproven steps that its leader found no way to recheck
     ends_on_an_increment: bool = False  # since its leader's hosts can't finish a fleet's last save

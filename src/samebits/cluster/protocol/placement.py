@@ -32,8 +32,6 @@ from samebits.store.log.entries import Checkpoint, Generation, Host, Quarantined
 from samebits.trust.authors import with_authors
 from samebits.trust.faults import machine_of
 
-MOST_UNSEATED = 1 / 8  # of the working hosts. The others' links carry that much more.
-
 
 class Placement(NamedTuple):
     hosts: tuple[Peer, ...]
@@ -76,10 +74,6 @@ def choose(
             if resize and _lacks_a_third_judge(placed, state):
                 placed = _on_every_host(setup, placed)
             _require_judges(placed, state)
-            has_chain = bool(state.latest) and setup.saves_sums_in_lockstep
-            is_useful = has_chain and setup.has_delay  # which hides the owners' extra work
-            if resize and is_useful and (unmoved := _with_same_owners(placed, resize)):
-                return unmoved
             return _seated(placed, resize)
         except (Refused, Diverged) as error:
             failures[len(hosts)] = m.Failure.of(error)
@@ -177,36 +171,6 @@ def resize_of(last: Generation | None, hosts: Sequence[Peer]) -> Resize:
     if by_place:
         places = tuple(place if place < len(before) else None for place in range(len(hosts)))
     return Resize(last.layout if last else {}, places, may_move=not by_place)
-
-
-def _with_same_owners(placed: Placement, resize: Resize) -> Placement | None:
-    """A few joiners get no seat, so that no state moves and they need only the weights.
-
-    That takes all the last owners, with the same work, which their memory is known to hold.
-    """
-    before, places = resize.layout, resize.places
-    is_alike = all(
-        before.get(x) == placed.layout.get(x) for x in ("tp", "micro_batch", "recompute")
-    )
-    has_stages = before.get("stages") or placed.layout.get("stages")
-    spans_hosts = any(used % placed.layout.get("tp", 1) for used in placed.ranks)
-    if has_stages or spans_hosts or not (is_alike and resize.may_move and before.get("seats")):
-        return None
-    seats = [NO_SEAT if place is None else before["seats"][place] for place in places]
-    if _owners(seats, placed.ranks) != _owners(before["seats"], before.get("ranks", ())):
-        return None
-    working = list(compress(seats, placed.ranks))
-    if not 0 < working.count(NO_SEAT) <= MOST_UNSEATED * len(working):
-        return None
-    kept = {"seats": seats, "save_bytes": before.get("save_bytes")}
-    return placed._replace(layout=placed.layout | kept)
-
-
-def _owners(seats: Sequence[int], ranks: Sequence[int]) -> dict[int, int]:
-    """The number of ranks in each seat that has any."""
-    return {
-        seat: used for seat, used in zip(seats, ranks, strict=False) if used and seat != NO_SEAT
-    }
 
 
 def _seated(placed: Placement, resize: Resize | None) -> Placement:
