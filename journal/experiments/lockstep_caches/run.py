@@ -11,7 +11,7 @@ from pathlib import Path
 
 import samebits
 from benchmarks.spot import fleet as spot
-from samebits.store.log.entries import Generation
+from samebits.store.log.entries import Generation, Steps
 from samebits.system import machine
 
 HOSTS, STEPS_AFTER = 6, 4
@@ -62,9 +62,13 @@ with (
         steps, seconds = fleet.log.state.step - first, time.time() - began
         print(f"  {name}: {steps} steps in {seconds:.1f} s, {seconds - steps * calm:.1f} s lost")
     for record in fleet.log.history():
-        if isinstance(record.entry, Generation):
-            print(f"  generation {record.entry.number}: {record.entry.cause}")
-        elif loading := getattr(record.entry, "loading", None):
-            sizes = (x.nbytes >> 20 for x in (loading.own, loading.peers, loading.store))
-            print(f"    load {loading.checked:.1f} s; MiB from own, peers, store:", *sizes)
-    print("  step 18:", fleet.log.steps()[17].digest[:12])
+        if isinstance(entry := record.entry, Generation):
+            began, steps = record.time, 0
+            print(f"  generation {entry.number}: {entry.cause}")
+        elif isinstance(entry, Steps):
+            if load := entry.loading:
+                sizes = [x.nbytes >> 20 for x in (load.own, load.peers, load.store)]
+                print(f"    load {load.checked:.1f} s, passes by {load.computing:.1f}, MiB {sizes}")
+            if steps < STEPS_AFTER <= (steps := steps + len(entry.records)):
+                print(f"    {steps} steps by {record.time - began:.1f} s")
+    print("  step 16:", fleet.log.steps()[15].digest[:12])
