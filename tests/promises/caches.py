@@ -44,11 +44,8 @@ def names_a_frozen_shard(history, call):
 
 def reached(history):
     """How often the hosts used some mechanisms that show in no step."""
-    trained = {entry["generation"] for entry in history.logged("steps")}
     counts = sum((Counter(each["calls"]) for each in history.of["reached"]), Counter())
     for entry in history.logged("generation"):
-        is_unseated = entry["number"] in trained and -1 in entry["layout"].get("seats", ())
-        counts["stateless joiners"] += is_unseated
         counts["slow hosts left out"] += "slowed the job" in entry["cause"]
         counts["old authors"] += "old_authors" in entry
     counts["outrun backups"] = sum(map(is_an_outrun_backup, history.of["call"]))

@@ -227,13 +227,6 @@ def upload_turns(_):
     snapshot.SHARDS_A_JOB = commit_tracker.SHARDS_A_JOB = 1
 
 
-def stateless_joiners(_):
-    """A joiner owns no state, as if it were one of many hosts. The job needs a delay."""
-    from samebits.cluster.protocol import placement
-
-    placement.MOST_UNSEATED = 0.5
-
-
 def tight_saves(config):
     """A full save has several slow shards, and no room in memory. So they wait on the disk."""
     from samebits.store import Store

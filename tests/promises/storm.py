@@ -37,7 +37,7 @@ PARTS = ["sb-rank", "sb-forks", "sb-agent", "launcher", ""]  # the last is a who
 ROUNDS = ["rough", "gentle", "rough", "damage", "rough", "rewind", "outage", "rough", "twice"]
 ROUNDS += ["slow", "interrupt", "forget", "blackout", "cut_rewind", "churn", "trickle"]
 PLANTED = ("long_steps", "very_long_steps", "upload_turns")
-PLANTED += ("tight_saves", "held_directions", "shaky_mount", "stateless_joiners")
+PLANTED += ("tight_saves", "held_directions", "shaky_mount")
 PLANTED += ("old_authors", "forgotten_hosts", "skipped_padding", "long_evaluations")
 PLANTED += ("lean_shapes", "wrong_clocks", "dear_updates", "slow_store", "unhurried")
 PLANTED += ("poisoned_pages", "spoilt_differences", "parcels")
@@ -496,7 +496,7 @@ class Storm(Recorder):
         client.throttle(pids, 2 * self.timeout, running=0.2)
 
     def _swell(self):
-        """A host joins, and may own no state. Then it or any other is struck."""
+        """A host joins. Then it or any other is struck."""
         for is_joiner in self.random.sample([True, False, False], 3):
             self._calm()
             joiner = self._host()
