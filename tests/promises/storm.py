@@ -521,7 +521,7 @@ class Storm(Recorder):
             self._calm()
             return files
 
-        # A lean host may keep nothing on its disk. Its replacement draws another shape.
+        # Whether a host has any such file depends on its shape, and on the moment.
         for how in self.random.sample(local_files.WAYS, len(local_files.WAYS)):
             files = self._until(partial(spoil_and_kill, how), "a local file to damage")
             self.note("fault", name="local files", how=how, files=files)
