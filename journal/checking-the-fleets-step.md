@@ -205,7 +205,7 @@ The leader got a notice and was killed within it, and a third host joined. Every
 
 8. **A machine that adds wrongly is barred only if an erring thread is the first to check its total.** The test of adding runs once, in whichever thread noticed, and the increment's upload races the one that adds.
    The machine was left out for 32 s and then 64 s, and never named. Fixed: each core is tested. In the repeat it was barred at its first wrong total, and the other host trained on.
-   That storm still gave up, since its moment `pair` waits for two machines to end undecided, and asks for `status`'s page only then. The round must learn the new outcome.
+   That storm still gave up, since its moment `pair` waits for two machines to end undecided, and asks for `status`'s page only then. The round has since learnt the new outcome: see [racy-tests.md](racy-tests.md).
 9. **A joiner got no shard while every step had a full save.** Loads were evened out only just after a commit, and never by an unsaved shard.
    The storm gave up waiting for its leaver to hand over a large one, and the simulator showed this cause. The storm was not repeated on a fix.
 

@@ -31,3 +31,31 @@ Half an hour on two cores allows 60 core-minutes, less the install, so the secon
 
 That run took 18.7 minutes, and for the last four only the sanitizers' 446 s test was running. Workers steal from the end of each other's lists, so a long test can start late.
 `starts_first` puts such tests at the heads of those lists. CI also compiled the C module seven times, once for each `pip install`, and now does so three times.
+
+## From 31 minutes
+
+A whole run took 1,863 s: 385 s before the first test, and 1,478 s of tests on 28 workers. The fresh clone's part ended long before. Each figure below is from six busy cores, and is CPU time unless it says otherwise.
+No whole run was timed after these changes, so their sum is an estimate.
+
+| Change | Gain |
+|---|---|
+| pip compiles no bytecode, and `compileall -j0` does | 114 s on one core, before the first test, is spread over all |
+| The linters run beside the tests | their whole time, which wasn't measured |
+| ccache, with a new folder for each run | Three of five installs compile nothing. An install with every extra took 423 s, most of it in the compiler. |
+| The five cases with the address sanitizer share a build | four builds of 417 s |
+| A command imports its modules with the collector off, and then freezes them | `join --help` 1.4 to 0.8 s, and `status` 1.0 to 0.7 s, by the median of five. Most of that was at the exit. Users gain it too. |
+| Workers freeze what they have collected | not measured. A full collection no longer searches PyTorch in the midst of a test. |
+| The simulator's ranks don't ask for this machine's free memory | 20% of a profile of the 10,000 schedules |
+| Five more tests start first | not measured. Four of them took 125 to 440 s of wall time under load. |
+
+These gave nothing, or were left:
+
+- **Ranks that spin.** Each test's ranks think that they have the machine to themselves. But six copies of some training tests on six cores took 173 s without spinning, and 147 and 178 s with it.
+- **The collector off during collection** saved 3 of 30 s for each worker.
+- **Slower polling.** `wait_for` reads the log or all of `/proc` every 10 ms, and workers had about a quarter of the process tests' CPU time. But a later look could uncover races in hundreds of tests.
+- **Bytecode for `tests/`** would save CPU time only while the cores are idle anyway, and put caches among the frozen files.
+
+Outside CI, a venv without bytecode under `PYTHONDONTWRITEBYTECODE` made each process compile NumPy and samebits: 3.8 s for the imports of `train`, against 1.4 s.
+
+The rest is spread widely. In a sample of 333 tests, without the storms, builds and `tests/fleet`, the simulator had 25% of the CPU time, `frozen` 18% and `training` 13%. The profile of a fleet's schedules
+has no function over 7%. So 20 minutes will take a run's own figures, and `make test-all` now lists the 40 longest tests.
