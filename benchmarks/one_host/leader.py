@@ -20,12 +20,12 @@ USUAL_QUANTUM = 2.0**-6
 def placements(spec: Spec, hosts: int, lost: int) -> tuple[str, list[str], list[str]]:
     """The host that has most after a loss, and each shard's owner before it and after it."""
     names = [f"host-{number:03}" for number in range(hosts)]
-    owners, found = Owners([shard.size for shard in shards_of(spec)], m.Serial), []
+    owners, found = Owners(spec, m.Serial), []
     for staying in names, names[: hosts - lost]:
         owners.replace_the_gone(dict.fromkeys(staying, 1), bool, bool)
         found.append([owner.host for owner in owners.of])
     loads = owners.loads()
-    return max(loads, key=loads.__getitem__), *found
+    return max(loads, key=lambda name: loads[name].values), *found
 
 
 def attempt(spec: Spec, step: int) -> quanta.Try:

@@ -1,16 +1,30 @@
 """Which host owns each shard. One moves only if its owner goes, or to even out the loads."""
 
 import math
-from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
-from functools import partial
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from samebits.fleet.messages import Ownership, Serial
+from samebits.optim import matrices, newton_schulz, optimizer
+from samebits.optim.state_shards import StateShard, shards_of
+from samebits.spec import Spec
 
 UNEVEN = 1.15  # times the mean load, above which a host gives shards away
 INTAKE = 1 / 3  # of the mean load, which a host may take or give in a step to even out the loads
+VALUE_FLOPS = 11_000  # that Muon's products would do while one value is updated, hashed and coded
 
-Cores = Mapping[str, float]  # of the hosts that may get shards
+Cores = Mapping[str, float]  # of the hosts that may get shards, times their paces
+
+
+class Load(NamedTuple):
+    """Shards take memory and traffic by their `values`, and an update's time by their `work`."""
+
+    values: int = 0
+    work: int = 0
+
+    def plus(self, other: "Load", times: int = 1) -> "Load":
+        return Load(self.values + times * other.values, self.work + times * other.work)
 
 
 class Owners:
@@ -19,22 +33,27 @@ class Owners:
     No move takes a host past its entry in `capacities`, in values.
     """
 
-    def __init__(self, sizes: Sequence[int], next_serial: Callable[[], Serial]) -> None:
-        self._sizes, self._next_serial = sizes, next_serial
-        self.of = [Ownership("", Serial())] * len(sizes)
+    def __init__(self, spec: Spec, next_serial: Callable[[], Serial]) -> None:
+        self._loads = [_load_of(spec, shard) for shard in shards_of(spec)]
+        self._total = Load(*map(sum, zip(*self._loads, strict=True)))
+        self._next_serial = next_serial
+        self.of = [Ownership("", Serial())] * len(self._loads)
         self.handed: dict[int, Serial] = {}
         self.capacities: Mapping[str, int] = {}
-        self._largest_first = sorted(range(len(sizes)), key=lambda shard: -sizes[shard])
+        numbers = range(len(self._loads))
+        self._largest_first = sorted(numbers, key=lambda shard: -self._loads[shard].work)
 
     def adopt(self, owners: Sequence[Ownership]) -> None:
         """Takes over the latest tenures that an earlier leader gave."""
         pairs = zip(self.of, owners, strict=True)
         self.of = [max(pair, key=lambda each: each.tenure) for pair in pairs]
 
-    def loads(self) -> dict[str, int]:
-        loads: dict[str, int] = {}
-        for size, owner in zip(self._sizes, self.of, strict=True):
-            loads[owner.host] = loads.get(owner.host, 0) + size
+    def loads(self, shards: Iterable[int] | None = None) -> defaultdict[str, Load]:
+        """Each host's, of all its shards or only of these."""
+        loads = defaultdict[str, Load](Load)
+        for shard in range(len(self.of)) if shards is None else shards:
+            host = self.of[shard].host
+            loads[host] = loads[host].plus(self._loads[shard])
         return loads
 
     def replace_the_gone(
@@ -54,22 +73,21 @@ class Owners:
         orphans = [x for x in self._largest_first if self.of[x].host not in staying]
         if not (orphans and staying):
             return True
-        loads, acquiring = Counter(self.loads()), Counter[str]()
-        for shard, owner in enumerate(self.of):
-            if not has_state(shard):
-                acquiring[owner.host] += self._sizes[shard]
-
-        def burden(size: int, host: str) -> tuple[float, float, str]:
-            return (acquiring[host] + size) / staying[host], loads[host] / staying[host], host
-
+        loads = self.loads()
+        acquiring = self.loads(x for x in range(len(self.of)) if not has_state(x))
         moves = []
         for shard in orphans:
-            hands_over = is_here(self.of[shard].host) and has_state(shard)
-            if not (able := [x for x in staying if self._fits(x, loads[x] + self._sizes[shard])]):
+            load, hands_over = self._loads[shard], is_here(self.of[shard].host) and has_state(shard)
+            burdens = [
+                (self._part(acquiring[x].plus(load)) / cores, self._part(loads[x]) / cores, x)
+                for x, cores in staying.items()
+                if self._fits(x, loads[x].plus(load))
+            ]
+            if not burdens:
                 return False
-            heir = min(able, key=partial(burden, self._sizes[shard]))
-            loads[heir] += self._sizes[shard]
-            acquiring[heir] += self._sizes[shard]
+            *_, heir = min(burdens)
+            loads[heir] = loads[heir].plus(load)
+            acquiring[heir] = acquiring[heir].plus(load)
             moves.append((shard, heir, hands_over))
         for move in moves:
             self._move(*move)
@@ -77,32 +95,34 @@ class Owners:
 
     def even_out(self, cores: Cores, can_move: Callable[[int], bool]) -> None:
         """Moves shards from the most loaded hosts, if that lowers the larger of the two loads."""
-        held = Counter(self.loads())
-        loads = {host: held[host] / count for host, count in cores.items()}
-        mean = sum(self._sizes) / max(sum(cores.values()), 1)
-        intake, given = dict.fromkeys(cores, INTAKE * mean), Counter[str]()
-        most_given = INTAKE * sum(self._sizes) / max(len(cores), 1)
-        for shard in self._largest_first:
-            donor, size = self.of[shard].host, self._sizes[shard]
-            is_loaded = loads.get(donor, 0) > UNEVEN * mean and given[donor] < most_given
-            if not (intake and is_loaded and can_move(shard)):
-                continue
-            if not (able := [x for x in intake if self._fits(x, held[x] + size)]):
-                continue
-            heir = min(able, key=loads.__getitem__)
-            gain = size / cores[heir]
-            if (loads[heir] + gain) * UNEVEN < loads[donor]:
-                self._move(shard, heir, hands_over=True)
-                given[donor] += size
-                loads[donor] -= size / cores[donor]
-                loads[heir] += gain
-                held[heir] += size
-                intake[heir] -= gain
-                if intake[heir] <= 0:
-                    del intake[heir]
+        loads, moved, all_cores = self.loads(), defaultdict[str, Load](Load), sum(cores.values())
 
-    def _fits(self, host: str, values: int) -> bool:
-        return values <= self.capacities.get(host, math.inf)
+        def burden(host: str, load: Load) -> float:
+            return self._part(load) * all_cores / cores[host]
+
+        def may_move(host: str) -> bool:
+            return host in cores and self._part(moved[host]) < INTAKE / len(cores)
+
+        for shard in self._largest_first:
+            donor, load = self.of[shard].host, self._loads[shard]
+            if not (may_move(donor) and burden(donor, loads[donor]) > UNEVEN and can_move(shard)):
+                continue
+            grown = ((x, loads[x].plus(load)) for x in cores if may_move(x))
+            burdens = ((burden(x, more), x) for x, more in grown if self._fits(x, more))
+            least, heir = min(burdens, default=(math.inf, ""))
+            if least * UNEVEN < burden(donor, loads[donor]):
+                self._move(shard, heir, hands_over=True)
+                loads[donor] = loads[donor].plus(load, times=-1)
+                loads[heir] = loads[heir].plus(load)
+                for host in donor, heir:
+                    moved[host] = moved[host].plus(load)
+
+    def _part(self, load: Load) -> float:
+        """Of the whole state. By work alone, one host could get more embeddings than it holds."""
+        return max(load.values / self._total.values, load.work / self._total.work)
+
+    def _fits(self, host: str, load: Load) -> bool:
+        return load.values <= self.capacities.get(host, math.inf)
 
     def _move(self, shard: int, heir: str, hands_over: bool) -> None:
         """An owner that has no state yet passes on its own donor."""
@@ -111,3 +131,12 @@ class Owners:
             self.handed[shard] = last.tenure
         donor = last.host if hands_over else last.donor
         self.of[shard] = Ownership(heir, self._next_serial(), donor)
+
+
+def _load_of(spec: Spec, shard: StateShard) -> Load:
+    flops = 0
+    if optimizer.is_muon(spec, shard.info):
+        ours = range(shard.rows.start, shard.rows.stop)
+        found = matrices.matrices_of(spec.graph, shard.info)
+        flops = sum(newton_schulz.flops(x.shape) for x in found if x.start in ours)
+    return Load(shard.size, VALUE_FLOPS * shard.size + flops)

@@ -1,24 +1,26 @@
 """How long each owner takes from a step's decision until its shards are ready to commit.
 
 A slower owner hands some shards over, which costs little. Leaving one out costs a rebuild, and its
-heirs may be slower still, so that is only for one that is far slower. See journal/real-2b-fleet.md.
+heirs may be slower still, so that is only for one that is far slower. See journal/calm-step.md.
 """
 
+import math
 from collections.abc import Collection, Mapping
 from statistics import median_low
 
-SLOWER, FAR_SLOWER = 1.3, 4  # times the usual owner's seconds
-NOISE_SECONDS = 2.0  # by which an owner may be late, and keep its part
-LEAST_PART, RECOVERY = 0.25, 1.05  # A part grows by that factor with each step that is on time.
+FAR_SLOWER = 4  # times the usual owner's seconds
+# Added to every update's time, so that no shard moves for what a step would hardly notice.
+NOISE_SECONDS, NOISE_OF_PASSES = 2.0, 0.05
+LEAST_PACE, MOST_PACE = 0.2, 1.2  # A faster host has no more memory.
 
 
 class Paces:
-    """`parts` has how much of an equal load each of the slower hosts is to own."""
+    """`of` has each owner's speed in its last few updates, where the usual one's is 1."""
 
     def __init__(self, patience: float) -> None:
         self._patience = patience
-        self.parts: dict[str, float] = {}
-        self._loads: Mapping[str, int] = {}
+        self.of: dict[str, float] = {}
+        self._loads: Mapping[str, int] = {}  # in work
         self._since: dict[str, float] = {}  # for those at work
         self._seconds: dict[str, float] = {}  # for the others, in the step under way
         self._named: set[str] = set()  # as too slow, in that step
@@ -46,12 +48,15 @@ class Paces:
         self._named.update(late)
         return late
 
-    def on_committed(self) -> None:
-        parts = {name: part * RECOVERY for name, part in self.parts.items()}
-        for name, seconds in self._seconds.items():
-            if seconds > SLOWER * (expected := self._expected(name)) + NOISE_SECONDS:
-                parts[name] = max(self.parts.get(name, 1) * expected / seconds, LEAST_PART)
-        self.parts = {name: part for name, part in parts.items() if part < 1}
+    def on_committed(self, seconds_of_passes: float) -> None:
+        """A pace goes halfway to this step's, since half of a host's slowness soon passes."""
+        timed = {name: x for name, x in self._seconds.items() if name in self._loads}
+        usual = median_low([x / self._loads[name] for name, x in timed.items()] or [0.0])
+        noise = NOISE_SECONDS + NOISE_OF_PASSES * seconds_of_passes
+        before, self.of = self.of, {}
+        for name, seconds in timed.items():
+            pace = (usual * self._loads[name] + noise) / (seconds + noise)
+            self.of[name] = min(max(math.sqrt(before.get(name, 1) * pace), LEAST_PACE), MOST_PACE)
         self._since, self._seconds, self._named = {}, {}, set()
 
     def _expected(self, name: str) -> float:

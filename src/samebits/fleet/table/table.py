@@ -69,7 +69,7 @@ class FleetTable:
         self.failure: SamebitsError | None = None
         self._serial = m.Serial(generation, 0)
         self._hosts: dict[str, HostView] = {}
-        self._owners = Owners([shard.size for shard in self._shards], self._next_serial)
+        self._owners = Owners(spec, self._next_serial)
         self._leaves = Leaves(patience, self._next_serial)
         self._steps = Steps(spec, self._shards, fleet, chain, part_by_part)
         self._status = Status(spec, self._shards, generation, self._owners, self._steps)
@@ -173,7 +173,8 @@ class FleetTable:
         self._leaves.give_spares(self._hosts.values(), last, now)
         work = self._status.work_by_host(self._saves.wanted())
         self.owing = work.owing
-        self._to_drop = self._deadlines.to_drop(self._hosts, self._owners.loads(), work, now)
+        loads = {name: load.work for name, load in self._owners.loads().items()}
+        self._to_drop = self._deadlines.to_drop(self._hosts, loads, work, now)
         self._publish()
 
     def hosts_with_news(self) -> list[str]:
@@ -222,7 +223,7 @@ class FleetTable:
         self._steps.on_committed(chain, self._committing)
         self._whole, self._committing, self._may_even_out = None, [], True
         self._status.forget_older_steps()
-        self._deadlines.paces.on_committed()
+        self._deadlines.paces.on_committed(self.seconds_of_passes())
 
     def begin_save(self) -> None:
         """Has the committed step saved in full. Steps go on meanwhile."""
@@ -259,9 +260,9 @@ class FleetTable:
 
     def _place_shards(self) -> None:
         """Loads are evened out just after a commit, when a move holds up the next one least."""
-        parts, views = self._deadlines.paces.parts, self._hosts.values()
+        paces, views = self._deadlines.paces.of, self._hosts.values()
         staying = {
-            x.name: x.host.cores * parts.get(x.name, 1) for x in views if not x.host.is_leaving
+            x.name: x.host.cores * paces.get(x.name, 1) for x in views if not x.host.is_leaving
         }
         # A host that is still starting would hold up the commit.
         started = {name: n for name, n in staying.items() if self._hosts[name].has_reported}
