@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import product
 from typing import NamedTuple
 
 from samebits.fleet.messages import Ownership, Serial
@@ -94,7 +95,10 @@ class Owners:
         return True
 
     def even_out(self, cores: Cores, can_move: Callable[[int], bool]) -> None:
-        """Moves shards from the most loaded hosts, if that lowers the larger of the two loads."""
+        """Moves shards from the most loaded hosts, if that lowers the larger of the two loads.
+
+        Those go first that overload no heir, which would have to give others away in turn.
+        """
         loads, moved, all_cores = self.loads(), defaultdict[str, Load](Load), sum(cores.values())
 
         def burden(host: str, load: Load) -> float:
@@ -103,14 +107,14 @@ class Owners:
         def may_move(host: str) -> bool:
             return host in cores and self._part(moved[host]) < INTAKE / len(cores)
 
-        for shard in self._largest_first:
+        for most, shard in product((UNEVEN, math.inf), self._largest_first):
             donor, load = self.of[shard].host, self._loads[shard]
             if not (may_move(donor) and burden(donor, loads[donor]) > UNEVEN and can_move(shard)):
                 continue
             grown = ((x, loads[x].plus(load)) for x in cores if may_move(x))
             burdens = ((burden(x, more), x) for x, more in grown if self._fits(x, more))
             least, heir = min(burdens, default=(math.inf, ""))
-            if least * UNEVEN < burden(donor, loads[donor]):
+            if least <= most and least * UNEVEN < burden(donor, loads[donor]):
                 self._move(shard, heir, hands_over=True)
                 loads[donor] = loads[donor].plus(load, times=-1)
                 loads[heir] = loads[heir].plus(load)
