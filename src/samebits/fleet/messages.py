@@ -281,7 +281,8 @@ class Leaf(Struct, frozen=True, array_like=True):
     """A claimed leaf of an open try. It has no `result` until its parcel's passes have ended.
 
     While it is `coming`, the host will bring every frame of it to any owner that lacks one. It is
-    `among` so many in its parcel.
+    `among` so many in its parcel. One that is alone, and under way, has `made` that part of its
+    frames.
     """
 
     id: TryId
@@ -289,6 +290,7 @@ class Leaf(Struct, frozen=True, array_like=True):
     coming: bool = True
     result: LeafResult | None = None
     among: int = 1
+    made: float | None = None
 
 
 class Checked(Struct, frozen=True, omit_defaults=True):
