@@ -15,6 +15,7 @@ HASHES = m.Hashes(bytes(2048), (bytes(16), bytes(16)))
 TERM_FLAGS = 0x3F800000
 BLOCKS = (BlockRange(0, 1, 4),)
 IN_A_JOB = 1.05  # times a leaf alone, for its frames and other hosts', with nothing stolen
+BACKWARD = 0.62  # of a leaf's time
 SECONDS_A_FLOP, SECONDS_A_VALUE = 1.1e-12, 12e-9  # of an update, while passes pause
 UPDATE_BESIDE_PASSES, PASSES_BESIDE_UPDATE = 0.64, 0.48  # of their speeds alone
 STATE_BYTES, SUM_BYTES = 16, 0.95  # for each value
@@ -64,7 +65,11 @@ class Pass:
     seconds: float = 0.0
     arrives_at: float = math.inf
     sent_for: m.Roster | None = None
-    is_dropped: bool = False
+
+    def as_leaf(self, id: m.TryId, leaf: int) -> m.Leaf:
+        if self.left:
+            return m.Leaf(id, leaf, made=max(int(20 * (1 - self.left / BACKWARD)) / 20, 0))
+        return m.Leaf(id, leaf, result=m.LeafResult(1.0, 1, {}, (), self.seconds))
 
 
 class Host:
@@ -92,6 +97,9 @@ class Host:
         late = max(now + WEIGHTS_SECONDS, self._first_ready_at)
         self._ready_at = {id.step: self._ready_at.get(id.step, late) for id in open}
         self.passes = {key: each for key, each in self.passes.items() if key[0] in open}
+        if table.decided and self._abandons():
+            id = table.decided.id
+            self.passes = {key: x for key, x in self.passes.items() if key[0] != id or not x.left}
         self.passes |= {(claim.id, claim.leaf): Pass() for claim in self.table.claims}
 
     def tick(self, now: float, seconds: float) -> None:
@@ -120,10 +128,7 @@ class Host:
     def report(self, now: float) -> m.Report:
         self._reports += 1
         facts, self.facts = tuple(self.facts), []
-        leaves = tuple(
-            m.Leaf(id, leaf, not x.is_dropped, None if x.left else _result(x.seconds))
-            for (id, leaf), x in self.passes.items()
-        )
+        leaves = tuple(each.as_leaf(*key) for key, each in self.passes.items())
         ready = tuple(sorted(step for step, at in self._ready_at.items() if at <= now))
         room = int(not self._running())
         return m.Report(
@@ -135,11 +140,14 @@ class Host:
         last, self._wants = self._wants, (report.room, report.ready)
         return is_summed or last != self._wants or was_doing != self.doing
 
+    def _abandons(self) -> bool:
+        return True
+
     def _pauses(self) -> bool:
         return self.job.has_lanes
 
     def _running(self) -> Pass | None:
-        return next((x for x in self.passes.values() if x.left and not x.is_dropped), None)
+        return next((x for x in self.passes.values() if x.left), None)
 
     def _stolen(self, seconds: float) -> float:
         for index, span in enumerate(STOLEN_SPANS):
@@ -243,7 +251,3 @@ class Host:
                     if not owned.to_write[save.step]:
                         files = (Shard(save.step, 1, shard, 0, "", BLOCKS),)
                         self.facts.append(m.Written(shard, owned.tenure, save.step, files))
-
-
-def _result(seconds: float) -> m.LeafResult:
-    return m.LeafResult(1.0, 1, {}, (), seconds)

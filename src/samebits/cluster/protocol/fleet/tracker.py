@@ -161,9 +161,9 @@ class FleetTracker(Tracker):
             self.computing.add(host)
         unfinished = self._unfinished.setdefault(host, set())
         unfinished.update(leaf.id.step for leaf in report.leaves)
-        if has_result := any(leaf.result for leaf in report.leaves):
+        if has_frames := any(leaf.result or leaf.made for leaf in report.leaves):
             unfinished.clear()
-        if has_result or (report.ready and report.room and len(unfinished) < IDLE_STEPS):
+        if has_frames or (report.ready and report.room and len(unfinished) < IDLE_STEPS):
             self._able_at[host] = now
         if report.facts or (report.moves, report.leaves) != (last.moves, last.leaves):
             self.moved_at = now
