@@ -97,9 +97,6 @@ class Host:
         late = max(now + WEIGHTS_SECONDS, self._first_ready_at)
         self._ready_at = {id.step: self._ready_at.get(id.step, late) for id in open}
         self.passes = {key: each for key, each in self.passes.items() if key[0] in open}
-        if table.decided and self._abandons():
-            id = table.decided.id
-            self.passes = {key: x for key, x in self.passes.items() if key[0] != id or not x.left}
         self.passes |= {(claim.id, claim.leaf): Pass() for claim in self.table.claims}
 
     def tick(self, now: float, seconds: float) -> None:
@@ -139,9 +136,6 @@ class Host:
         is_summed = any(isinstance(fact, m.Summed) for fact in report.facts)
         last, self._wants = self._wants, (report.room, report.ready)
         return is_summed or last != self._wants or was_doing != self.doing
-
-    def _abandons(self) -> bool:
-        return True
 
     def _pauses(self) -> bool:
         return self.job.has_lanes

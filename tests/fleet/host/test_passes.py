@@ -206,3 +206,14 @@ def test_a_parcel_leaves_out_what_the_host_has_already():
         orders.append(scene.running.order)
         scene.end()
     assert orders == [(1, (), True), (0, (), False), (2, (0,), True)]
+
+
+def test_a_leaf_that_is_alone_says_how_far_it_has_got():
+    scene, said = Scene(), []
+    scene.claim((OLDER, 0), (OLDER, 1, 2))
+    for shards in (), range(3), range(3, SHARDS):
+        scene.give(shards)
+        said.append([each.made for each in scene.passes.leaves()])
+    scene.end()
+    assert said == [[made, None, None] for made in (0, 0.3, 1)]
+    assert scene.passes.leaves()[0].made is None

@@ -10,7 +10,7 @@ from samebits.fleet import messages as m
 from samebits.fleet.table.owners import UNEVEN
 from samebits.fleet.table.steps import UnvouchedState
 from tests.fleet.table import toy_hosts
-from tests.fleet.table.simulation import LEAVES, PATIENCE, WATCHDOG, World, storm
+from tests.fleet.table.simulation import LEAF_SECONDS, LEAVES, PATIENCE, WATCHDOG, World, storm
 
 
 def running(hosts=4, **options):
@@ -178,6 +178,31 @@ def test_a_slow_hosts_leaf_gets_a_backup():
     world.join(leaf_seconds=10_000.0)
     world.run_to(8, limit=120)
     assert not world.dropped
+
+
+@pytest.mark.parametrize("delay", [0, 1])
+def test_an_idle_host_takes_over_a_slow_leaf_long_before_it_is_late(delay):
+    world = running(2 * LEAVES + 2, delay=delay)
+    timed = (world.hosts[host] for *_, host in world.passes)
+    slow = min(timed, key=lambda host: host.leaf_seconds)
+    while any(ends > world.now - 0.5 for ends, _ in slow.leaves.values()):
+        world.run(0.25)
+    slow.leaf_seconds, before = 100 * LEAF_SECONDS, len(world.passes)
+    world.run_to(world.step + 5)
+    later = world.passes[before:]
+    (began, *key), *more = (each[:3] for each in later if each[3] == slow.name)
+    backup = max(at for at, *each, _ in later if each == key)
+    assert 0 < backup - began < LEAF_SECONDS + 1
+    assert not more, "it is then known to be slow"
+
+
+def test_a_host_that_has_no_time_yet_isnt_taken_for_the_fastest():
+    world = running(LEAVES, delay=0)
+    fastest = min(world.hosts.values(), key=lambda host: host.leaf_seconds).name
+    for _ in range(LEAVES):
+        world.join()
+    world.run_to(6)
+    assert any(id.step == 6 and host == fastest for _, id, _, host in world.passes)
 
 
 def test_a_host_with_a_slow_path_to_the_store_is_dropped():

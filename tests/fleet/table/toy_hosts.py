@@ -145,6 +145,7 @@ class ToyHost:
                 self._is_coming(got) and (id, leaf) not in self.misfits,
                 self._result_of(id, leaf) if ends <= now else None,
                 len(self.parcels[id, leaf]),
+                self._made(id, leaf, ends - now),
             )
             for (id, leaf), (ends, got) in self.leaves.items()
         )
@@ -161,6 +162,11 @@ class ToyHost:
             commit=None if table.heard else table.commit,
             sums=int(self.has_sum),
         )
+
+    def _made(self, id, leaf, seconds_left):
+        if seconds_left <= 0 or id.is_held_out or len(self.parcels[id, leaf]) > 1:
+            return None
+        return max(int(20 - 30 * seconds_left / self.leaf_seconds), 0) / 20
 
     def _result_of(self, id, leaf):
         if id.is_held_out:

@@ -37,7 +37,7 @@ class _Pass:
     copy: int | None = None  # once it has begun
     gives_from: int = 0  # So many of its leaves give no pieces to the spot checks.
     began: float = 0.0  # its present leaf
-    closed_at: float | None = None  # when it was abandoned
+    closed_at: float | None = None  # when its try closed
     made: int = 0  # values, in frames
     unchecked: int = 0  # values, in frames that no check has begun for
     checked: int = 0  # frames, for which one has
@@ -88,17 +88,17 @@ class Passes:
         before, self._open = self._open, {each.id: each for each in steps}
         self._awaited = steps[-1 if is_scoring else 0].id.step if steps else None
         for id in before.keys() - self._open.keys():
-            self._abandon(id, keeps_ended=False)
+            self._replicas.abandon(id)
+        for key in [key for key in self._passes if key[0] not in self._open]:
+            closed = self._passes.pop(key)
+            closed.closed_at = self._clock()
+            self._outbox.discard(closed.parcel)
         for claim in claims:
             if claim.id in self._open:
                 self._take(claim)
         waiting = (each for each in self._waiting if not each.parcel.is_discarded)
         self._waiting = sorted(waiting, key=lambda each: abs(each.step))
         self.advance()
-
-    def on_decided(self, id: TryId) -> None:
-        """Every total of that try is whole, so other hosts have beaten any pass under way."""
-        self._abandon(id, keeps_ended=True)
 
     def cut_short(self) -> None:
         """Each parcel ends with its present leaf, and the leader sees that the rest aren't here."""
@@ -149,14 +149,6 @@ class Passes:
             self._begin(first, copy)
         if self._awaited and self._awaited not in ready and not self._waiting:
             self._copies.aim_at(self._awaited)
-
-    def _abandon(self, id: TryId, keeps_ended: bool) -> None:
-        self._replicas.abandon(id)
-        for key, each in list(self._passes.items()):
-            if key[0] == id and not (keeps_ended and each.has_ended):
-                del self._passes[key]
-                each.closed_at = self._clock()
-                self._outbox.discard(each.parcel)
 
     def _made(self, each: _Pass) -> float | None:
         if each.has_ended or each.parcel.id.is_held_out or len(each.leaves) > 1:

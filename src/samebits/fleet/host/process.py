@@ -155,10 +155,6 @@ class HostProcess:
             differences, frames = self._disk.left(roster, is_saving=bool(self._table.saves))
             self._differences.limit_disk(differences)
             self._outbox.limit_disk(frames)
-        decided = table.decided
-        is_news = decided and (not before.decided or before.decided.id != decided.id)
-        if decided and is_news and not self._checks.checked().owes:  # which takes a whole leaf
-            self._passes.on_decided(decided.id)
         if roster and commit:
             self._checks.follow(self._table)
             self._owner.follow(self._table)

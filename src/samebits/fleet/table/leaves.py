@@ -4,6 +4,7 @@ A host with a sum gets a parcel of several leaves, but only of those that nobody
 that is given out again travels alone, so it fits every total that lacks it.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from statistics import fmean, median
@@ -17,6 +18,9 @@ from samebits.fleet.table.steps import DifferentSums
 REPORT_LAG = 1.0
 # In usual leaves' times: a late leaf gets a backup on a host that would idle, or before other work.
 LATE, OVERDUE = 1.5, 3.0
+# One whose progress is known gets it once it has so much of a quick leaf's time left.
+WORTH_A_BACKUP = 1.2
+FORWARD = 1 / 3  # of a leaf's time, before its first frame
 LEAVERS_MARGIN = 1.3  # times its last leaf, which must fit in a leaver's notice
 _TIMES_KEPT = 64
 
@@ -33,6 +37,8 @@ class TryLeaves:
         self.coming_at: dict[int, float] = {}  # when it last was
         self.due_from: dict[int, float] = {}  # when it was last given out, or an heir came for it
         self.others_seconds: dict[int, float] = {}  # of the other leaves in its parcel
+        self.taken_at: dict[tuple[int, str], float] = {}  # by leaf and host
+        self.made: dict[tuple[int, str], float] = {}  # the part of its frames, if the host says
 
     def is_new(self, leaf: int) -> bool:
         return not (leaf in self.coming_at or leaf in self.results or self.begun >> leaf & 1)
@@ -41,6 +47,17 @@ class TryLeaves:
         for leaf in range(self.count):
             if not (self.added >> leaf & 1 and leaf in self.results):
                 yield leaf
+
+    def seconds_left(self, leaf: int, a_leaf: float, now: float) -> float | None:
+        """On its quickest host, at the pace so far. None unless each says how far it has got."""
+        found = []
+        for host in self.coming.get(leaf, ()):
+            if (made := self.made.get((leaf, host))) is None:
+                return None
+            age = now - self.taken_at[leaf, host]
+            done = FORWARD + made * (1 - FORWARD)
+            found.append(max(age / done, 0 if made else a_leaf) - age)
+        return min(found, default=None)
 
     def all_results(self) -> list[LeafResult] | None:
         if len(self.results) < self.count:
@@ -67,12 +84,14 @@ class Leaves:
     def note(self, hosts: Iterable[HostView], now: float) -> None:
         """Works out from the last reports what is coming."""
         for each in self.tries.values():
-            each.coming = {}
+            each.coming, each.made = {}, {}
         for host in hosts:
             coming = [(x.id, leaf, x.count) for x in host.unseen_claims for leaf in x.leaves]
             for leaf in host.report.leaves:
                 if leaf.coming:
                     coming.append((leaf.id, leaf.leaf, leaf.among))
+                if leaf.made is not None and leaf.id in self.tries:
+                    self._note_progress(host, self.tries[leaf.id], leaf.leaf, leaf.made, now)
                 if leaf.result and leaf.id in self.tries:
                     self._note_result(host, self.tries[leaf.id], leaf.leaf, leaf.result)
             for id, number, among in coming:
@@ -92,7 +111,8 @@ class Leaves:
         """The fastest hosts get the older step's leaves."""
         hosts = list(hosts)
         replicas = sum(host.report.sums or 1 for host in hosts)
-        free = sorted((host for host in hosts if host.room > 0), key=lambda x: x.leaf_seconds)
+        free, usual = [host for host in hosts if host.room > 0], self.usual_seconds
+        free.sort(key=lambda host: host.leaf_seconds or usual)
         tries = [each for each in self.tries.values() if each.id.step <= last_step]
         for leaves, leaf in self._by_urgency(tries, now) if free else ():
             able = (host for host in free if self._can_take(host, leaves, leaf, now))
@@ -102,6 +122,7 @@ class Leaves:
                 for each in range(leaf, leaf + count):
                     leaves.coming.setdefault(each, set()).add(host.name)
                     leaves.coming_at[each] = leaves.due_from[each] = now
+                    leaves.taken_at[each, host.name] = now
                     leaves.others_seconds[each] = (count - 1) * self._seconds_on(host)
                 if not (free := [host for host in free if host.room > 0]):
                     return
@@ -144,6 +165,15 @@ class Leaves:
         """For a leaf. One that seems quicker than the fleet may only have had short rows."""
         return max(host.mean_seconds, fmean(self._times or [0.0]))
 
+    def _note_progress(
+        self, host: HostView, leaves: TryLeaves, leaf: int, made: float, now: float
+    ) -> None:
+        """A host that backups beat gives no result, which would show that it is slow."""
+        leaves.made[leaf, host.name] = made
+        age = now - leaves.taken_at.setdefault((leaf, host.name), now)
+        if self._times and age > max(host.leaf_seconds, self.usual_seconds):
+            host.leaf_seconds = age
+
     def _note_result(
         self, host: HostView, leaves: TryLeaves, leaf: int, result: LeafResult
     ) -> None:
@@ -178,7 +208,14 @@ class Leaves:
                     yield leaves, leaf
             yield from late(leaves, OVERDUE, self._patience)
         for leaves in (x for x in tries if x is tries[0] or x.id.is_held_out):
-            yield from late(leaves, LATE, REPORT_LAG)
+            overdue = late(leaves, LATE, REPORT_LAG)
+            yield from (x for x in overdue if leaves.seconds_left(x[1], 0, now) is None)
+        quick = sorted(self._times)[len(self._times) // 4] if self._times else math.inf
+        for leaves in tries:
+            left = {leaf: leaves.seconds_left(leaf, quick, now) or 0 for leaf in leaves.lacking()}
+            for leaf in sorted(left, key=left.__getitem__, reverse=True):
+                if left[leaf] > WORTH_A_BACKUP * quick + REPORT_LAG:
+                    yield leaves, leaf
 
     def _can_take(self, host: HostView, leaves: TryLeaves, leaf: int, now: float) -> bool:
         if leaves.id.step not in host.report.ready or host.name in leaves.coming.get(leaf, ()):
