@@ -138,7 +138,7 @@ class Host:
         return is_summed or last != self._wants or was_doing != self.doing
 
     def _pauses(self) -> bool:
-        return self.job.has_lanes
+        return self.job.has_lanes and not self.table.has_leaves_left
 
     def _running(self) -> Pass | None:
         return next((x for x in self.passes.values() if x.left), None)

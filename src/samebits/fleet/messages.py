@@ -165,6 +165,7 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
 
     The leader has `heard` the host's report of that number. `claims` has those that are news.
     Files are named for the generation of `serial`, so a new leader needs them written again.
+    While the fleet `has_leaves_left`, nobody waits for an update, so passes go on beside it.
     A host that `is_leaving` cuts its parcels short.
     The step that is `digest_only` ends a replay, so it gets no increment.
     """
@@ -176,18 +177,21 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
     decided: Decided | None = None
     saves: tuple[Save, ...] | None = None
     claims: tuple[Claim, ...] = ()
+    has_leaves_left: bool | None = None
     conclusions: tuple[Conclusion, ...] = ()
     is_leaving: bool = False
     digest_only: int = 0
 
     def after(self, last: "Table") -> "Table":
         """This table with all its parts, and only the claims that `last` can't have had."""
+        has_left = self.has_leaves_left
         return replace(
             self,
             roster=self.roster or last.roster,
             commit=self.commit or last.commit,
             decided=self.decided or last.decided,
             saves=last.saves if self.saves is None else self.saves,
+            has_leaves_left=last.has_leaves_left if has_left is None else has_left,
             claims=tuple(claim for claim in self.claims if claim.serial > last.serial),
         )
 

@@ -138,6 +138,22 @@ def test_paused_ranks_go_on_with_the_same_sums_and_can_be_abandoned():
     assert found == expected and events == [None, "woken"]
 
 
+def test_ranks_that_are_to_keep_going_pause_only_once_that_ends():
+    job = job_of(*llama(8), batch=1)
+
+    def work(host):
+        host.load(reference := after(job, 2))
+        host.replicas.keep_going(True)
+        host.replicas.pause(True)
+        found = host.sums(3)
+        host.replicas.keep_going(False)
+        is_paused = host.memory.replicas[0].counters.get(memory.PAUSES) % 2
+        return found, reference_sums(reference)[0], is_paused
+
+    found, expected, is_paused = on_a_host(job, Shape(), work)
+    assert found == expected and is_paused
+
+
 def _spoil_rank_1(change):
     """Before the fork. `change(send, piece, code)` sends that rank's pieces of the first use."""
     send = ComputeRank._send

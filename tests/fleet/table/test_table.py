@@ -205,6 +205,17 @@ def test_a_host_that_has_no_time_yet_isnt_taken_for_the_fastest():
     assert any(id.step == 6 and host == fastest for _, id, _, host in world.passes)
 
 
+def test_passes_are_to_go_on_beside_updates_only_while_leaves_are_left():
+    world, seen = running(2), set()
+    while world.step < 6:
+        world.run(0.25)
+        seen.add(world.hosts["h2"].table.has_leaves_left)
+    assert True in seen
+    world.hosts["h1"].update_seconds = 1000
+    world.run(LEAVES * LEAF_SECONDS + 10)
+    assert world.hosts["h2"].table.has_leaves_left is False
+
+
 def test_a_host_with_a_slow_path_to_the_store_is_dropped():
     world = running()
     world.hosts["h3"].update_seconds = 1000

@@ -39,6 +39,7 @@ class Replicas:
         names = [info.name for info in memory.spec.graph.parameters]
         self._replicas = [_Replica(loop, x, shards, names, self._gate) for x in memory.replicas]
         self._counters = [each.counters for each in memory.replicas]
+        self._pausing, self._is_paused, self._goes_on = threading.Lock(), False, False
         for replica in self._replicas:
             processes.in_background(replica.serve, fail)
 
@@ -89,15 +90,25 @@ class Replicas:
         self._gate.hold(is_held)
 
     def pause(self, is_paused: bool) -> None:
-        """For one thread at a time. Ranks stop before their next call."""
-        for counters in self._counters:
-            if counters.get(PAUSES) % 2 != is_paused:
-                counters.add(PAUSES)
+        """For any thread. Ranks stop before their next call, unless they are to `keep_going`."""
+        with self._pausing:
+            self._is_paused = is_paused
+            self._tell_the_ranks()
+
+    def keep_going(self, goes_on: bool) -> None:
+        with self._pausing:
+            self._goes_on = goes_on
+            self._tell_the_ranks()
 
     def close(self) -> None:
         """Each thread ends after any leaf that it has."""
         for replica in self._replicas:
             replica.leaves.put(None)
+
+    def _tell_the_ranks(self) -> None:
+        for counters in self._counters:
+            if counters.get(PAUSES) % 2 != (self._is_paused and not self._goes_on):
+                counters.add(PAUSES)
 
 
 class _Gate:

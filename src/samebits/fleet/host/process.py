@@ -99,7 +99,7 @@ class HostProcess:
             send,
             loop.throw,
         )
-        replicas = Replicas(loop, memory, loop.throw)
+        self._replicas = replicas = Replicas(loop, memory, loop.throw)
         self._owner = Owner(
             loop,
             job,
@@ -160,6 +160,7 @@ class HostProcess:
             self._owner.follow(self._table)
             self._copies.follow(commit.passes)
             self._passes.follow(commit.passes, self._table.claims, commit.goes_first)
+        self._replicas.keep_going(bool(self._table.has_leaves_left))
         if table.is_leaving:
             self._passes.cut_short()
         self._reports.follow(self._table)

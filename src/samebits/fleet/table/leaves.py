@@ -141,6 +141,11 @@ class Leaves:
             if (leaves := next(able, None)) and leaves.id not in begun:
                 host.unseen_claims.append(Claim(self._next_serial(), leaves.id, leaves.count - 1))
 
+    def seconds_unclaimed(self, last_step: int) -> float:
+        """Of the passes that no host has begun."""
+        tries = (each for each in self.tries.values() if each.id.step <= last_step)
+        return sum(each.count - len(each.coming_at) for each in tries) * self.usual_seconds
+
     def is_awaited(self, host: str) -> bool:
         """Whether some total lacks a leaf that this host is bringing."""
         tries = self.tries.values()

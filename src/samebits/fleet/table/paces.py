@@ -20,6 +20,7 @@ class Paces:
     def __init__(self, patience: float) -> None:
         self._patience = patience
         self.of: dict[str, float] = {}
+        self.usual_seconds = math.inf  # of the last step's updates
         self._loads: Mapping[str, int] = {}  # in work
         self._since: dict[str, float] = {}  # for those at work
         self._seconds: dict[str, float] = {}  # for the others, in the step under way
@@ -53,6 +54,7 @@ class Paces:
         timed = {name: x for name, x in self._seconds.items() if name in self._loads}
         usual = median_low([x / self._loads[name] for name, x in timed.items()] or [0.0])
         noise = NOISE_SECONDS + NOISE_OF_PASSES * seconds_of_passes
+        self.usual_seconds = median_low(timed.values() or [math.inf])
         before, self.of = self.of, {}
         for name, seconds in timed.items():
             pace = (usual * self._loads[name] + noise) / (seconds + noise)

@@ -27,6 +27,9 @@ from samebits.store.log.entries import Checkpoint
 
 Item = TypeVar("Item")
 ROLL_CALL = 0.2  # of its patience, for which a new leader waits to hear every host
+# Of an update's time. With fewer passes left for each host, they pause for it. That ends it sooner,
+# but leaves cores idle. See journal/calm-step.md.
+ENOUGH_PASSES = 0.5
 
 
 class WholeStep(NamedTuple):
@@ -175,7 +178,7 @@ class FleetTable:
         self.owing = work.owing
         loads = {name: load.work for name, load in self._owners.loads().items()}
         self._to_drop = self._deadlines.to_drop(self._hosts, loads, work, now)
-        self._publish()
+        self._publish(last)
 
     def hosts_with_news(self) -> list[str]:
         """Send these their tables now. Send all of them theirs with each heartbeat."""
@@ -364,7 +367,8 @@ class FleetTable:
         results = self._leaves.tries[id].all_results() if id in self._leaves.tries else None
         return self._scoring.scored(self._spec, steps.record, results) if results else None
 
-    def _publish(self) -> None:
+    def _publish(self, last_step: int) -> None:
+        enough = ENOUGH_PASSES * self._deadlines.paces.usual_seconds * len(self._hosts)
         members = tuple(view.host.member for view in self._hosts.values())
         judges = tuple(name for name, view in self._hosts.items() if view.has_reported)
         parts = {
@@ -372,6 +376,7 @@ class FleetTable:
             "commit": self._steps.commit,
             "decided": self._steps.decided,
             "saves": self._saves.wanted(),
+            "has_leaves_left": self._leaves.seconds_unclaimed(last_step) > enough,
         }
         for key, part in parts.items():
             if part is not None and (key not in self._parts or self._parts[key][1] != part):
