@@ -3,6 +3,7 @@
     hosts      what each member has last said
     status     how far each shard has got, by what its owner has said
     owners     which host owns each shard
+    paces      how fast each owner updates its shards
     leaves     which host computes each leaf
     steps      the committed step and the two open ones: their tries, decisions and hashes
     scores     which steps have a held-out pass, and what its leaves add up to
