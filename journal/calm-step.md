@@ -3,7 +3,7 @@
 ## The problem
 
 On real hosts the 2B fleet delivered 44%, and its calm steps 50% ([real-2b-fleet.md](real-2b-fleet.md)). That page lists five causes. This one has what I measured in the same run's records, the rules that I tried, and the three that stay.
-**No real fleet has run with them.** The gains below are simulated, and add up to about two points. So they don't reach the goal of 60%.
+**No real fleet has run with them.** The gains below are simulated, and add up to one or two points. So they don't reach the goal of 60%.
 
 ## What the real records say
 
@@ -27,10 +27,10 @@ The cores also set a ceiling. With no idle core and no beaten leaf, those calm s
 | Share | Real | Simulated, with the same rules |
 |---|--:|--:|
 | calm, 9 hosts | about 60% | 59% |
-| calm, 13 hosts | 49% | 55% |
-| through changes | 44% | OLDSPOT |
+| calm, 13 hosts | 49% | 55 to 57% |
+| through changes | 44% | 54%, on other plans |
 
-My first version gave 59% on 13 hosts. I then raised the commit's time to the measured 3 s and the frames' lag to 1.5 s, and had updates lose 1.4 times the stolen time, as the records suggest. **It is still about six points too kind to the larger fleet.**
+My first version gave 59% on 13 hosts. I then raised the commit's time to the measured 3 s and the frames' lag to 1.5 s, and had updates lose 1.4 times the stolen time, as the records suggest. **It is still six to eight points too kind to the larger fleet, and ten through changes.**
 The real 13 hosts had just been joined by four, whose loads were still growing. The simulation also lacks slow commits, the CPU time of hand-overs and saves, spot checks, and the leader's loss. Use it to compare rules.
 
 ## Each rule by itself
@@ -76,7 +76,14 @@ On 32 real hosts of the 9B job, hosts with no time yet were taken for the fastes
 
 These are six new seeds, 10 to 15.
 
-FINAL
+| Fleet | Old rules | New | The longest step, s | Seeds that got worse |
+|---|--:|--:|--:|--:|
+| 9 calm hosts | 59.4% | 61.3% | 96, 89 | 1 |
+| 13 calm hosts | 56.7% | 57.3% | 73, 71 | 3 |
+| 16 at most, with a change every four minutes | 53.9% | 55.0% | 98, 96 | 2 |
+| 12, of which 3 go silent | 57.6% | 58.0% | 153, 131 | 1 |
+
+That is less than on the seeds that chose the rules. The worst seed of each calm or changing fleet gains two to four points, and the best ones lose one or two.
 
 ## What I didn't build
 
