@@ -351,7 +351,8 @@ class FleetTable:
             for shard in save.missing if save.step < self.step else ():
                 unsaved[self._owners.of[shard].host] += self._shards[shard].size
         loads, capacities = self._owners.loads(), self._owners.capacities
-        return all(loads[x] + unsaved[x] / 2 <= capacities[x] for x in unsaved if x in capacities)
+        needed = {name: loads[name].values + values / 2 for name, values in unsaved.items()}
+        return all(needed[x] <= capacities[x] for x in needed if x in capacities)
 
     def _lacks_a_base(self) -> bool:
         """For the first increment. A replay of step 1 alone writes none."""
