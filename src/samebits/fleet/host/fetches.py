@@ -3,6 +3,7 @@
 import random
 from collections import Counter, deque
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 from samebits.fleet.host.requests import Requests, retry_seconds
@@ -13,6 +14,9 @@ from samebits.system.spool import Bytes
 
 WINDOW_BYTES = 256 << 20  # that are on their way, or wait for a thread
 REFUND_SECONDS = 3.0  # after which a fetch without an answer holds up no other
+# A late difference is also asked of other hosts, one after another, while at most this part of all
+# hosts is late. If more are, this host's own link is the slow one.
+FEW_LATE, RELAY_SECONDS = 0.25, 0.5
 DIFFERENCE = 0.25  # of the whole rows' bytes, about
 
 # The host, its answer and the payload, or None. Call the second once the payload has been used.
@@ -68,12 +72,17 @@ class Fetches:
             self._send_more()
 
         def on_answer(answer: Answer | None, payload: Bytes) -> None:
-            nonlocal is_answered
-            is_answered = True
             self._overdue[host] -= is_overdue
+            take(host, answer, payload)
+
+        def take(source: str, answer: Answer | None, payload: Bytes) -> None:
+            nonlocal is_answered
+            if is_answered:
+                return
+            is_answered = True
             if isinstance(answer, Weights):
                 self._refusals.pop(shard, None)
-                fetch.then((host, answer, payload), refund)
+                fetch.then((source, answer, payload), refund)
             else:
                 self._refusals[shard] += 1
                 wait = retry_seconds(self._refusals[shard], len(self._roster.members))
@@ -84,9 +93,39 @@ class Fetches:
             if is_overdue := not is_answered:
                 self._overdue[host] += 1
                 refund()
+                if fetch.request.since is not None:
+                    self._relay(fetch.request, lambda: is_answered, take)
 
         self._loop.later(REFUND_SECONDS, on_time_out)
         self._requests.ask(host, fetch.request, on_answer, urgent=fetch.request.since is not None)
+
+    def _relay(
+        self,
+        request: FetchWeights,
+        is_answered: Callable[[], bool],
+        take: Callable[[str, Answer, Bytes], None],
+    ) -> None:
+        """An owner sends a difference to every host, so a slow one would hold up all of them."""
+
+        def again() -> None:
+            self._loop.later(RELAY_SECONDS, partial(self._relay, request, is_answered, take))
+
+        hosts = self._roster.judges  # Other members are still starting.
+        others = [x for x in hosts if x != self._me and not self._overdue[x]]
+        if is_answered():
+            return
+        if not others or len(hosts) - 1 - len(others) > FEW_LATE * len(hosts):
+            again()
+            return
+        host = random.choice(others)
+
+        def on_answer(answer: Answer | None, payload: Bytes) -> None:
+            if isinstance(answer, Weights):
+                take(host, answer, payload)
+            else:
+                again()
+
+        self._requests.ask(host, request, on_answer)
 
     def _source(self, request: FetchWeights) -> str:
         """Every joiner asks each owner, so a slow one would hold them all up, and its own work."""
