@@ -26,7 +26,7 @@ def test_steps_go_on_beside_a_slow_save_only_while_owners_have_room(
 
     with Fleet(recorded(), tmp_path, save_every=100) as fleet:
         fleet.stop_at(3)
-        capacity = room * max(fleet.table._owners.loads().values())
+        capacity = room * max(x.values for x in fleet.table._owners.loads().values())
         monkeypatch.setattr(OwnerHost, "report", report)
         store = HeldSaves(fleet)
         fleet.table.begin_save()
