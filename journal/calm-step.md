@@ -2,7 +2,7 @@
 
 ## The problem
 
-On real hosts the 2B fleet delivered 44%, and its calm steps 50% ([real-2b-fleet.md](real-2b-fleet.md)). That page lists five causes. This one has what I measured in the same run's records, the rules that I tried, and the three that stay.
+On real hosts the 2B fleet delivered 44%, and its calm steps 50% ([real-2b-fleet.md](real-2b-fleet.md)). That page lists five causes. This one has what I measured in the same run's records, the rules that I tried, and those that stay.
 **No real fleet has run with them.** The gains below are simulated, and add up to one or two points. So they don't reach the goal of 60%.
 
 ## What the real records say
@@ -84,6 +84,12 @@ These are six new seeds, 10 to 15.
 | 12, of which 3 go silent | 57.6% | 58.0% | 153, 131 | 1 |
 
 That is less than on the seeds that chose the rules. The worst seed of each calm or changing fleet gains two to four points, and the best ones lose one or two.
+
+## A slow owner's differences
+
+On 64 real hosts of the 9B job, all hosts had the next weights 40 to 56 s after a commit, and within 3 s of each other. A host with one working copy fetches each difference from its owner, who thus sends it 63 times.
+The records show most owners done after about 25 s, at 300 to 450 MB/s. Those with three to five cores stolen sent 50 to 190 MB/s, and everybody waited for them.
+Now a host that has waited 3 s also asks others, which have often got that difference by then. It doesn't while over a quarter of the hosts are late to it, since its own link is then the cause. **I haven't timed this.** It can't beat the quick owners' time by much.
 
 ## What I didn't build
 
