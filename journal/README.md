@@ -185,6 +185,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [A fleet's owner: states that never change, checked totals, and the first base](fleet-owner.md)
 - [What a fleet's host does beside its passes, and what a silent loss costs](fleet-cpu.md)
 - [Streaming a leaf, and fitting 9B on one host](fleet-leaves.md)
+- [Parcels of several leaves](fleet-parcels.md)
 - [A fleet's disks: saved totals, and disks that fail](fleet-disk.md)
 - [A fleet of 256 hosts](fleet-of-256.md)
 - [One whole host of the 9B job within its memory](fleet-memory.md)

@@ -2,6 +2,7 @@
 
 import math
 import re
+from bisect import insort
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -45,7 +46,9 @@ class Host:
                 if what == "claimed":
                     self.claims.append((time, step, event["leaf"]))
                 elif what == "computed":
-                    self.leaves.append(Leaf(step, event["leaf"], time - event["seconds"], time))
+                    ended = time - event.get("ago", 0)
+                    leaf = Leaf(step, event["leaf"], ended - event["seconds"], ended)
+                    insort(self.leaves, leaf, key=lambda each: each.ended)
 
     def first(self, what: str, step: int) -> float:
         return min(self.moments.get((what, step), ()), default=math.inf)

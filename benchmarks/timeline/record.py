@@ -28,14 +28,20 @@ class Recorder:
         for save in table.saves or ():
             self._once("saving", save.step)
         for claim in table.claims:
-            self._once("claimed", claim.id.step, leaf=claim.leaf)
+            for leaf in claim.leaves:
+                self._once("claimed", claim.id.step, leaf=leaf)
 
     def report(self, report: m.Report) -> None:
         for step in report.ready:
             self._once("ready", step)
-        for leaf in report.leaves:
-            if leaf.result:
-                self._once("computed", leaf.id.step, leaf=leaf.leaf, seconds=leaf.result.seconds)
+        ago = 0.0  # A parcel's results come together, when its last leaf has ended.
+        for leaf in reversed(report.leaves):
+            if leaf.result and (key := ("computed", leaf.id, leaf.leaf)) not in self._said:
+                self._said.add(key)
+                seconds = leaf.result.seconds
+                times = {"seconds": seconds, "ago": ago if leaf.among > 1 else 0.0}
+                say("Moment", what="computed", step=leaf.id.step, leaf=leaf.leaf, **times)
+                ago += seconds
             if not leaf.coming:
                 self._once("dropped", leaf.id.step, leaf=leaf.leaf)
         for fact in report.facts:

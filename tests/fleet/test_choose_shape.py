@@ -52,6 +52,14 @@ def test_a_host_has_a_sum_if_it_has_several_leaves_and_gives_up_nothing_dearer(s
     assert (small.has_sum, small.copies, small.recompute) == (False, 2, 0)
 
 
+@pytest.mark.slow
+def test_the_2b_model_gives_up_a_copy_for_a_sum_only_with_many_rows_and_a_disk():
+    few, many = (spec_of("target.toml", f"train.batch={rows}") for rows in (48, 240))
+    shapes = chosen(many, 30, 12), chosen(few, 30, 12), chosen(many, 30, 12, diskless=True)
+    assert [shape.has_sum for shape in shapes] == [True, False, False]
+    assert [shape.copies for shape in shapes[:2]] == [1, 2]
+
+
 def test_a_shape_takes_20_gb_of_disk_or_what_there_is(spec):
     ample, small = chosen(spec, 10), chosen(spec, 10, disk=10**8)
     assert ample.disk_bytes + ample.attention_disk_bytes == 20 * 10**9

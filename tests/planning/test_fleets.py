@@ -107,3 +107,9 @@ def test_the_recipe_puts_the_2b_model_on_the_fleets_step(tmp_path):
     shown = jobs.samebits(*line, *fewer, "--set=checkpoint.sums=false", cwd=tmp_path).stdout
     assert "reads each row" not in shown
     assert "doesn't take the fleet's step, because it lacks checkpoint.sums = true" in shown
+
+
+def test_a_fleets_traffic_grows_with_its_parcels_and_not_with_its_leaves(monkeypatch):
+    switch.turn_on(monkeypatch.setattr)
+    few, many = (plan(FLEET | {"train.batch": n}).now.traffic for n in (4, 400))
+    assert few < many < 4 * few

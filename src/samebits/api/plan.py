@@ -219,7 +219,7 @@ def _as_a_fleet(
 ) -> Situation:
     hosts, leaves, cores = len(shapes), spec.graph.leaves, shapes[0].cores
     (shape,) = set(filter(None, choice.shapes_for(spec, shapes, wishes)))
-    memory, sent = memory_of(spec, shape, hosts), projection.traffic(spec, hosts, leaves)
+    memory, sent = memory_of(spec, shape, hosts), projection.traffic(spec, shape, hosts, leaves)
     step = partial(
         projection.expected_step, spec, shape, cores, rates.of_hosts(hosts), rates.byte_seconds
     )

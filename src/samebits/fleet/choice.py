@@ -86,7 +86,8 @@ def _obstacles(
         yield "it has a feed"
     if settings.trace.first:
         yield "it has trace.first"
-    # Each leaf's whole gradient is coded and sent alone, so its passes must take much longer.
+    # A leaf's whole gradient may be coded and sent alone, so its passes must take much longer.
+    # Quicker leaves were slower than lockstep even in parcels. See journal/fleet-parcels.md.
     values = sum(info.real_size for info in spec.graph.parameters if info.trainable)
     least = max(SLOW_LEAF_FLOPS, FLOPS_A_VALUE * values)
     if (rows := math.ceil(least / max(spec.graph.flops, 1))) > spec.graph.leaf_rows:

@@ -35,6 +35,7 @@ LEAST_RESULTS = 2  # of attention, that a replica has in memory on their way to 
 FEWEST_SHORTENED = 2
 ALL_BLOCKS = 1.01  # recomputed, with the leanest output layer, but no second forward pass
 HOST_PROCESS_BYTES = 128 << 20  # beside its tensors
+LEAVES_FOR_A_COPY = 8  # a host in a step. Parcels then save several times what one copy costs.
 LEAST_FRAMES = 4  # of the largest matrix, that a spool holds in memory
 
 
@@ -69,7 +70,7 @@ def choose_shape(spec: Spec, host: HostShape, wishes: LayoutWishes, hosts: int) 
         for shape in _leaner(ranks, sizes, host, wishes):
             if room(shape) >= 0:
                 shape = shape if wishes.recompute else _recomputing_less(shape, room)
-                shape = _with_a_sum(shape, sizes, room)
+                shape = _with_a_sum(shape, sizes, host, room)
                 return _with_disk(_with_spare(shape, sizes, room(shape)), sizes, host)
     raise NoMemory(
         f"The job doesn't fit in memory without stages. Each of {hosts} hosts needs "
@@ -147,8 +148,13 @@ def _recomputing_less(shape: Shape, room: Callable[[Shape], int]) -> Shape:
     return shape
 
 
-def _with_a_sum(shape: Shape, sizes: "_Sizes", room: Callable[[Shape], int]) -> Shape:
-    """If parcels would have several leaves, and nothing but older frames must go to the disk."""
+def _with_a_sum(
+    shape: Shape, sizes: "_Sizes", host: HostShape, room: Callable[[Shape], int]
+) -> Shape:
+    """If parcels would have several leaves. Only older frames and differences go to the disk.
+
+    A long step is worth a lone replica's second copy. Several would wait for each other's parcels.
+    """
     more = replace(
         shape,
         has_sum=True,
@@ -156,8 +162,11 @@ def _with_a_sum(shape: Shape, sizes: "_Sizes", room: Callable[[Shape], int]) -> 
         owner_bytes=max(shape.owner_bytes, sizes.owner),
         spool_bytes=max(shape.spool_bytes, sizes.frames_of_a_parcel),
     )
-    pays = parcels.SHARE * sizes.leaves_a_host >= 2 * shape.replicas
-    return more if pays and room(more) >= 0 else shape
+    leaves = sizes.leaves_a_host / shape.replicas
+    is_long = leaves >= LEAVES_FOR_A_COPY and host.disk >= sizes.frames_of_a_parcel
+    if room(more) < 0 and is_long and shape.replicas == 1 and not host.diskless:
+        more = replace(more, copies=1)
+    return more if parcels.SHARE * leaves >= 2 and room(more) >= 0 else shape
 
 
 def _with_spare(shape: Shape, sizes: "_Sizes", room: int) -> Shape:

@@ -1,5 +1,7 @@
 """How many leaves a replica adds up before it sends them. See journal/fleet-parcels.md."""
 
+from samebits.spec import Spec
+
 SHARE = 0.7  # of a replica's even part of the leaves that are left
 # Of its part of the whole step. Hosts that end the step so far apart go on with the later one.
 LEAST_SHARE = 0.25
@@ -12,10 +14,10 @@ def size(left: int, leaves: int, replicas: float, has_later_step: bool) -> int:
     return max(min(int(even), left - 1), 1)
 
 
-def in_a_step(leaves: int, replicas: int, has_later_step: bool) -> int:
-    """How many parcels equally fast replicas make."""
+def mean_size(spec: Spec, leaves: int, replicas: int) -> float:
+    """On equally fast replicas, whose leaves are too quick for `MOST_SECONDS` to matter."""
     left, count = leaves, 0
     while left:
-        left -= size(left, leaves, replicas, has_later_step)
+        left -= size(left, leaves, replicas, spec.open_steps > 1)
         count += 1
-    return count
+    return leaves / count

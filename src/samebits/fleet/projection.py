@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 from statistics import fmean
 
+from samebits.fleet import parcels
 from samebits.fleet.shape import Shape
 from samebits.graph.cuts import whole
 from samebits.layout.timing import CORE_SECONDS_A_BYTE
@@ -20,11 +21,16 @@ DIFFERENCE_BYTES = 0.2  # of each weight's change in a step
 COST_OF_MUON = 2.7  # its products, with the update, over their arithmetic at training's rate
 BUSY = 0.7  # the part of the cores' time that is neither idle nor stolen
 
+BYTES_A_DOUBLING = 1 / 16  # of a parcel's leaves, whose sums then need half a bit more
 
-def traffic(spec: Spec, hosts: int, leaves: int) -> int:
-    """What a host sends in a step: each of its leaves' gradients, and its shards' new weights."""
-    values = sum(info.real_size for info in spec.graph.parameters if info.trainable)
-    return round(values * (FRAME_BYTES * leaves / hosts + DIFFERENCE_BYTES) * (1 - 1 / hosts))
+
+def traffic(spec: Spec, shape: Shape, hosts: int, leaves: int) -> int:
+    """What a host sends in a step: each of its parcels' sums, and its shards' new weights."""
+    values, frames = sum(info.real_size for info in spec.graph.parameters if info.trainable), 0.0
+    if leaves:
+        size = parcels.mean_size(spec, leaves, hosts * shape.replicas) if shape.has_sum else 1
+        frames = (FRAME_BYTES + BYTES_A_DOUBLING * math.log2(size)) * leaves / size
+    return round(values * (frames / hosts + DIFFERENCE_BYTES) * (1 - 1 / hosts))
 
 
 def expected_step(
@@ -38,14 +44,16 @@ def expected_step(
     hidden = (info for info in graph.parameters if optimizer.is_muon(spec, info))
     shapes = (matrix.shape for info in hidden for matrix in matrices.matrices_of(graph, info))
     muon = COST_OF_MUON * sum(map(newton_schulz.flops, shapes)) / (a_core * cores * hosts)
-    sent = traffic(spec, hosts, leaves)
+    sent = traffic(spec, shape, hosts, leaves)
     compute, beside = leaf * leaves / hosts, muon + sent * CORE_SECONDS_A_BYTE / cores
     total, a_round = max((compute + beside) / BUSY, sent * byte), leaf * shape.replicas
     if spec.train.delay:  # With few leaves, two steps last one leaf and its update together.
         total = max(total, (a_round + beside + sent * byte) / 2)
     else:  # All wait for the last leaf, and then for the new weights. No real run has tested this.
         rounds = math.ceil(leaves / (hosts * shape.replicas))
-        total += max(rounds * a_round - compute, a_round / 2) + traffic(spec, hosts, 0) * byte
+        total += (
+            max(rounds * a_round - compute, a_round / 2) + traffic(spec, shape, hosts, 0) * byte
+        )
     return StepSeconds(compute, sent * byte, total, muon)
 
 

@@ -40,7 +40,7 @@ def test_parcels_shrink_to_one_leaf_and_a_calm_fleet_repeats_none(delay):
     assert sum(found) == MANY_LEAVES and len(found) < MANY_LEAVES / 2
     assert found[0] > 5 and found[-1] == 1 and not repeated_leaves(world)
     assert (found.count(1) > 4) != delay, "a later step's leaves fill the wait for the last"
-    assert abs(len(found) - parcels.in_a_step(MANY_LEAVES, 4, delay)) <= 4
+    assert abs(len(found) - MANY_LEAVES / parcels.mean_size(world.spec, MANY_LEAVES, 4)) <= 4
 
 
 def test_a_slow_host_gets_smaller_parcels_and_a_joiner_first_gets_one_leaf():
