@@ -103,6 +103,9 @@ def test_the_recipe_puts_the_2b_model_on_the_fleets_step(tmp_path):
     assert "on the fleet's step" in shown and "doesn't take" not in shown
     assert all(words in shown for words in ("tokens/s", "days", "core-hours, $", "250 steps"))
     assert "reads each row of data over 20 times" in shown
+    its_own = {"dim": 576, "layers": 30, "heads": 9, "kv_heads": 3, "ffn": 1536, "vocab": 49152}
+    smaller = (f"--set=model.{key}={value}" for key, value in its_own.items())
+    assert "on the fleet's step" in jobs.samebits(*line, *smaller, cwd=tmp_path).stdout
     fewer = "--set=train.batch=4", "--set=train.steps=9", "--set=schedule={}"
     shown = jobs.samebits(*line, *fewer, "--set=checkpoint.sums=false", cwd=tmp_path).stdout
     assert "reads each row" not in shown

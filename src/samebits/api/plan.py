@@ -241,8 +241,8 @@ def _as_a_fleet(
 def _advice(spec: Spec, hosts: int) -> str | None:
     if hosts > 1 and not spec.graph.integer_sums:
         return 'On several hosts, and above all on uneven ones, try train.gradients = "integer".'
-    if hosts >= _MANY_HOSTS and not spec.train.delay:
-        return "On many hosts, for a run of many thousand steps with Muon, try train.delay = 1."
+    if hosts >= _MANY_HOSTS and spec.optimizer.kind == "muon" and not spec.train.delay:
+        return "On many hosts, for a run of many thousand steps, try train.delay = 1."
     return None
 
 
