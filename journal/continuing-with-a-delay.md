@@ -96,6 +96,8 @@ The delay isn't free for it either. With 8,192 tokens and seed 0, it kept 98.2% 
 So AdamW with the delay is refused, as before. **The recipe misses the bar on SmolLM2, at 95.7%.** The recipe and its guide say so, and name the two keys that avoid it.
 Muon may pass there with a real batch, but nobody has run that.
 
+Later the fleet's step [ceased to need the delay](fleet-without-the-delay.md), and the recipe took AdamW.
+
 ## What failed
 
 We meant to sweep rates and batches on a GPU, with [a probe in PyTorch](experiments/continued_training/probe.py). No GPU could be had, so **that probe has given no result**, and its sweeps have never run.

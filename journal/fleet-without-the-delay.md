@@ -49,6 +49,8 @@ Near that limit a small model on hosts that rarely change is faster in lockstep.
 AdamW's state is 12 bytes a value, where Muon with the delay has 16, and there is one total. On 64 hosts of 30.5 GiB, `choose_shape` takes one copy and no second forward pass. With 20 GB of disk, 16 hosts can hold all shards.
 
 AdamW's shards have 4M values, so there are 2,197. The planner took the largest shard as the measure of two things, and so planned too little for both: every core rebuilds a shard at once, and a matrix's frames still come all together.
+`benchmarks.one_host` ran four of the model's layers on 8 hosts with 6.5 GiB, so that a host owned 143M values, as among 64 hosts of the whole model. Half of the hosts then went. The peak was 4.9 GiB of 6.2 planned, and 7.4 GiB of disk. The whole model wasn't run.
+With states on the disk, an update took 12 s on four crowded cores, and the differences 12 s more, since they read the states again. Coding them within the update would shorten that chain.
 With 256 hosts and 1,536 leaves, the leader's `advance` took a median of 77 ms, and at most 0.6 s.
 
 A step waits for its last leaf. With two leaves for each host, half a leaf of waiting is a fifth of the time, so the recipe asks for six or more. **No real fleet has run without the delay,** and `plan`'s figure for it is worked out.
