@@ -63,7 +63,9 @@ A backup chosen by a leaf's age and its host's last time gave 55.6 where progres
 Shards that overload no heir move first, or an heir would give others away a step later.
 
 **Paces.** The old rule compared seconds and ignored a small load, so a slow host with few shards looked sound and got them back. A pace is now work over seconds, against the usual owner's.
-A twentieth of a step's passes is added to both times, so the 9B job hardly moves a shard for an update that its step hides. The rule that leaves a far slower owner out is unchanged, but for counting work.
+A twentieth of a step's passes is added to both times, so the 9B job hardly moves a shard for an update that its step hides.
+That first made the 9B job worse. On 32 simulated hosts through changes, slow hosts now kept their shards, and 11 were left out as far slower in two runs, where the old rules left out 3. The shares were 73.8% and 61.3%, against 74.2% and 63.2%.
+An owner may now also be late by a quarter of a step's passes, which costs less than its rebuild. Then none was left out, and the shares were 73.8% and 73.4%. The 2B figures below are from before that change.
 
 **Backups.** A host reports what part of a leaf's frames it has made. The leader takes the forward pass for a third of the time, and expects the rest at the pace so far.
 A host with nothing else to do backs up the leaf with most time left, of either step, if that is over 1.2 times a quick leaf's. With 1.6 the share was the same.

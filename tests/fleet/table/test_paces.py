@@ -49,3 +49,11 @@ def test_a_delay_that_a_long_step_hides_moves_no_pace_much():
     paces = Paces(PATIENCE)
     step(paces, {"a": USUAL, "b": USUAL, "c": 1.3 * USUAL}, seconds_of_passes=600)
     assert paces.of["c"] > 0.96
+
+
+def test_no_owner_is_left_out_for_a_delay_that_a_long_step_hides():
+    paces = Paces(PATIENCE)
+    paces.on_committed(600)
+    paces.note("abc", "", loads("abc"), 0)
+    paces.note("c", "ab", loads("abc"), USUAL)
+    assert (paces.too_slow(LIMIT + 150), paces.too_slow(LIMIT + 151)) == ([], ["c"])

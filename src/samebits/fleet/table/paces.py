@@ -9,6 +9,7 @@ from collections.abc import Collection, Mapping
 from statistics import median_low
 
 FAR_SLOWER = 4  # times the usual owner's seconds
+HIDDEN = 0.25  # of a step's passes, by which an owner may be later still
 # Added to every update's time, so that no shard moves for what a step would hardly notice.
 NOISE_SECONDS, NOISE_OF_PASSES = 2.0, 0.05
 LEAST_PACE, MOST_PACE = 0.2, 1.2  # A faster host has no more memory.
@@ -25,7 +26,7 @@ class Paces:
         self._since: dict[str, float] = {}  # for those at work
         self._seconds: dict[str, float] = {}  # for the others, in the step under way
         self._named: set[str] = set()  # as too slow, in that step
-        self._done = 0
+        self._done, self._hidden = 0, 0.0
 
     def note(
         self, updating: Collection[str], done: Collection[str], loads: Mapping[str, int], now: float
@@ -41,10 +42,11 @@ class Paces:
         if not self._seconds or self._done <= len(self._since):
             return []
         factor = 2 ** len(self._named - self._loads.keys())
+        grace = self._patience + self._hidden
         late = [
             name
             for name, since in self._since.items()
-            if now - since > factor * (FAR_SLOWER * self._expected(name) + self._patience)
+            if now - since > factor * (FAR_SLOWER * self._expected(name) + grace)
         ]
         self._named.update(late)
         return late
@@ -55,6 +57,7 @@ class Paces:
         usual = median_low([x / self._loads[name] for name, x in timed.items()] or [0.0])
         noise = NOISE_SECONDS + NOISE_OF_PASSES * seconds_of_passes
         self.usual_seconds = median_low(timed.values() or [math.inf])
+        self._hidden = HIDDEN * seconds_of_passes
         before, self.of = self.of, {}
         for name, seconds in timed.items():
             pace = (usual * self._loads[name] + noise) / (seconds + noise)
