@@ -2,6 +2,7 @@
 
     python journal/experiments/next_precision/muon_times.py THREADS 640x2560... [HEIGHT:ASPECT...]
 
+FORMATS=INT8 in the environment leaves out bfloat16.
 With one thread it also shows CPU seconds by phase. `errors` compares the results with float64, for
 singular values that fall as a power of their rank, as a momentum's do.
 """
@@ -19,12 +20,13 @@ from blake3 import blake3
 
 from samebits.arithmetic import kernels
 from samebits.arithmetic.precision import Format
+from samebits.fleet.host.update import COARSER
 from samebits.optim import muon, newton_schulz
 from samebits.system import pages
 from samebits.zero.whole_matrices import TILE_HEIGHT
 
 USUAL = TILE_HEIGHT, newton_schulz._ASPECT
-FORMATS = Format.BF16, Format.INT8
+FORMATS = [Format[x] for x in os.environ.get("FORMATS", "BF16 INT8").split()]
 
 
 def orthogonalized(matrix, operands, tile=USUAL, each=map):
@@ -33,7 +35,7 @@ def orthogonalized(matrix, operands, tile=USUAL, each=map):
     x[...] = matrix
     began = time.perf_counter()
     room = pages.zeros(2 * newton_schulz.scratch_elements(x.shape)).view(kernels.BF16)
-    for phase in newton_schulz.phases(x, room, height, operands):
+    for phase in newton_schulz.phases(x, room, height, operands, COARSER):
         before = time.thread_time()
         list(each(phase.compute, *zip(*phase.tiles, strict=True)))
         spent[getattr(phase.compute, "func", phase.compute).__name__] += time.thread_time() - before
