@@ -1,11 +1,11 @@
 """Time one use of a Hugging Face folder, on one side, with all of this process's cores.
 
     python -m benchmarks.published draw billion
-    python -m benchmarks.published lora billion --side int8-max --side pytorch
+    python -m benchmarks.published lora billion --side int8-max --side bfloat16
 
 `draw` writes TinyLlama's shape with random weights. `lora`, `held-out` and `decode` print tokens a
 second. `start` prints the seconds to the end of step 1, by `from_torch` and by `pretrained`.
-The side `pytorch` is transformers in bf16. With PEFT, its blocks are compiled.
+A side is a precision, or else `bfloat16` or `float32` for transformers. With PEFT, it is compiled.
 """
 
 import tempfile
@@ -22,6 +22,7 @@ ROWS, SEQ, RANK = 4, 512, 16  # of a step with LoRA
 WARM_STEPS, TIMED_STEPS = 2, 2
 HELD_OUT_ROWS, HELD_OUT_SEQ = 8, 1024
 NEW_TOKENS = 96
+PYTORCH = "bfloat16", "float32"
 
 
 def tokens(rows: int, length: int) -> np.ndarray:
@@ -39,7 +40,7 @@ def seconds(call: Callable[[], object]) -> float:
     return time.perf_counter() - began
 
 
-def in_transformers(folder: str, dtype: str = "bfloat16"):
+def in_transformers(folder: str, dtype: str):
     from transformers import AutoModelForCausalLM
 
     return AutoModelForCausalLM.from_pretrained(folder, dtype=dtype)
@@ -65,11 +66,11 @@ def step_ends(model: tuple, side: str, steps: int, **more: object) -> list[float
     return ends
 
 
-def step_ends_in_peft(folder: str, steps: int) -> list[float]:
+def step_ends_in_peft(folder: str, dtype: str, steps: int) -> list[float]:
     import peft
     import torch
 
-    model = in_transformers(folder).train()
+    model = in_transformers(folder, dtype).train()
     blocks = model.model.layers
     model = peft.get_peft_model(model, peft.LoraConfig(r=RANK, target_modules="all-linear"))
     for block in blocks:
@@ -77,7 +78,7 @@ def step_ends_in_peft(folder: str, steps: int) -> list[float]:
     trained = [x for x in model.parameters() if x.requires_grad]
     optimizer, ends = torch.optim.AdamW(trained, fused=True), []
     for batch in torch.tensor(tokens(steps * ROWS, SEQ)).split(ROWS):
-        with torch.autocast("cpu", torch.bfloat16):
+        with torch.autocast("cpu", torch.bfloat16, enabled=dtype == "bfloat16"):
             loss = model(batch, labels=batch, use_cache=False).loss
         loss.backward()
         torch.nn.utils.clip_grad_norm_(trained, 1.0)
@@ -89,18 +90,18 @@ def step_ends_in_peft(folder: str, steps: int) -> list[float]:
 
 def lora(folder: str, side: str) -> str:
     steps = WARM_STEPS + TIMED_STEPS
-    if side == "pytorch":
-        ends = step_ends_in_peft(folder, steps)
+    if side in PYTORCH:
+        ends = step_ends_in_peft(folder, side, steps)
     else:
         ends = step_ends(samebits.pretrained(folder), side, steps, lora=samebits.LoRA(rank=RANK))
     return f"{TIMED_STEPS * ROWS * SEQ / (ends[-1] - ends[WARM_STEPS - 1]):.0f}"
 
 
 def held_out(folder: str, side: str) -> str:
-    if side == "pytorch":
+    if side in PYTORCH:
         import torch
 
-        module = in_transformers(folder)
+        module = in_transformers(folder, side)
 
         @torch.inference_mode()
         def score(rows: int) -> None:
@@ -147,7 +148,7 @@ TASKS = {"draw": draw, "lora": lora, "held-out": held_out, "decode": decode, "st
 @click.option("--side", "sides", multiple=True, default=["int8-max"], help="Repeatable.")
 def main(task: str, folder: str, sides: list[str]) -> None:
     for side in sides:
-        if side == "pytorch" and task in ("decode", "start"):
+        if side in PYTORCH and task in ("decode", "start"):
             raise click.UsageError(f"{task} times only samebits.")
         click.echo(f"{task} {side}: {TASKS[task](folder, side)}")
 

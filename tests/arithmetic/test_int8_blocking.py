@@ -1,10 +1,11 @@
-"""Products in int8 that are large enough for several blocks, chunks and threads."""
+"""Products in int8 with several blocks, chunks and threads, or with one row."""
 
 import numpy as np
 import pytest
 
 from samebits.arithmetic import kernels, panels
 from samebits.arithmetic.precision import Format
+from tests.arithmetic import cases
 
 # Rows, columns, leaves, and each pair's slice.
 SHAPES = [
@@ -43,3 +44,20 @@ def test_no_instruction_set_or_packing_changes_a_bit(shape, sums):
         for threads, packed in [(1, ()), (1, (0,)), (3, (0,)), (1, (1,)), (2, (0, 1))]:
             kernels.configure(isa, threads)
             assert product(shape, packed, sums) == expected, (isa, threads, packed)
+
+
+@pytest.mark.parametrize("special", [cases.AWKWARD, cases.NON_FINITE], ids=["awkward", "infinite"])
+def test_a_lone_row_is_quantized_as_the_definition_says(special):
+    def lone_row(draw):
+        rows, depth = draw.choice(1, 1, 1, 33), 31 + draw.size(270)
+        a, b = draw.array(rows, depth), draw.rng.standard_normal((depth, 3), np.float32)
+        return draw.f32(rows, 3), a, b, 1, (), Format.INT8
+
+    def results():
+        return [cases.run(kernels, "matmul", seed, lone_row, special=special) for seed in range(60)]
+
+    kernels.configure("numpy")
+    expected = results()
+    for isa in kernels.instruction_sets():
+        kernels.configure(isa)
+        assert results() == expected, isa
