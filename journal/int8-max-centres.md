@@ -90,7 +90,7 @@ That is 10% and -1% by the means, with more noise than either. Zen 4 and AMX wer
 | `bf16` | 1.7920 | 1.7904 | 1.7830 |
 | `int8-max` | 1.7901 | 1.7901 | 1.7842 |
 
-The runs of 10,000 steps and of distilgpt2 were not repeated with centres, and nothing wide was trained. `simulate.py` follows the new scheme, but no GPU could be had.
+The runs of 10,000 steps and of distilgpt2 were [repeated later](limits-of-the-kernels.md#how-int8-max-learns-with-its-centres), but nothing wide was trained. `simulate.py` follows the new scheme, but no GPU could be had.
 
 ## Checks
 

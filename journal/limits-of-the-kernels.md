@@ -48,10 +48,13 @@ Packing has a lane for each of 16 rows, so one row cost as much as 16, and most 
 | by 2,048 columns | 25.1 | 27.4 |
 | tokens/s of 135M on eight Zen 3 cores, in turn | 90, 104, 85 | 102, 115, 114 |
 | of 1.1B | 21.8, 26.7, 24.6 | 26.8, 28.1, 28.9 |
+| of 1.1B on two Ice Lake cores | 9.0, 9.8, 9.7 | 10.7, 10.4, 11.6 |
+
+llama.cpp was run by `llama-batched-bench -t 8 -fa on -npp 512 -ntg 96 -npl 1` on Zen 3. On Ice Lake, a loop over `llama_decode` did the same work.
 
 ### AVX2's weights in bytes: not kept
 
-AVX2's panels have 16 bits a weight, so a token reads twice llama.cpp's bytes, at about its rate of 55 GB/s. [This patch](experiments/next_precision/avx2-right-in-bytes.patch) keeps the right operand in bytes, and widens it in the tile.
+AVX2's panels have 16 bits a weight, so a token reads twice llama.cpp's bytes, and both read about 60 GB/s. [This patch](experiments/next_precision/avx2-right-in-bytes.patch) keeps the right operand in bytes, and widens it in the tile.
 [An inner loop](int8-products.md#avx2) had shown no cost, but whole products do. Training matters more, so it stays out. Two layouts would serve both, for a flag in every product.
 
 | Zen 3, in turn | Without | With |
@@ -69,6 +72,19 @@ Under `avx2` on Ice Lake, large products lost 6 to 15%.
 
 `from_torch` took SmolLM2-135M to its first step in 25.4 s on eight Zen 3 cores, and `pretrained` in 6.8. I guessed that OpenMP's spinning threads fought [the forks that export](import-time.md).
 With `OMP_WAIT_POLICY=passive` the times were 26.1 and 6.3, so on idle cores they don't. The goal is still missed, and nothing was changed.
+
+## The precisions in turn
+
+These lines ran for each precision, the first on Zen 3 and the second on Ice Lake:
+
+```text
+call_times.py benchmarks/shapes/layers.toml 16 16 model.layers=1 model.vocab=4096
+call_times.py benchmarks/shapes/layers.toml 1 1 model.layers=1 model.vocab=2048 model.dim=1024 \
+    model.heads=8 model.kv_heads=2 model.ffn=2816 train.max_tp=2 train.batch=1
+```
+
+On Zen 3 they ran beside the LoRA and held-out benchmarks, each on its own cores, and all slowed each other. One run of `int8-max` came after the others had ended, and took 1.59 s. The benchmarks' table leaves it out.
+For the same reason our better held-out pass, 248 tokens/s, had an easier machine than PyTorch ever had. Like for like it is 176 against 138 and 174, and LoRA is 153 against 78 and 90.
 
 ## How `int8-max` learns, with its centres
 

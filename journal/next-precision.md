@@ -1,7 +1,7 @@
 # int8-max: Muon and attention's forward pass in int8
 
 **Decision:** `int8-max` is `int8-full` with those two in int8. Blocks stay at 128. The scripts are in `experiments/next_precision/`.
-Its forward attention has since [been centred](int8-max-centres.md), and the figures here are from before that.
+Its forward attention has since [been centred](int8-max-centres.md), and the figures here are from before that. The runs of learning [were repeated](limits-of-the-kernels.md#how-int8-max-learns-with-its-centres).
 It met the bar for learning, but only on tasks that are much shorter than the benchmarks' own. **It was timed on Zen 3 and Ice Lake, and not on Zen 4, Zen 5 or AMX.**
 
 ## Muon: what the same bits allowed
