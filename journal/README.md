@@ -45,6 +45,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The work beside the products: LoRA's packing, the digest and the update](beside-the-products.md)
 - [int8-max: Muon and attention's forward pass in int8](next-precision.md)
 - [int8-max: only whole bands are quantized](int8-max-centres.md)
+- [What is left in the kernels with the same bits](limits-of-the-kernels.md)
 - [The target's row: an account of its time, and fewer waits](the-targets-row.md)
 - [The order of attention and of the softmax over the vocabulary](attention-and-softmax.md)
 - [Hidden keys that are not finite](hidden-keys-that-are-not-finite.md)
