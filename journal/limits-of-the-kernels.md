@@ -93,7 +93,7 @@ dict-gcide, dict-foldoc, dict-jargon, anarchism, postgresql-doc-15, sqlite3-doc,
 
 | Held-out loss, from seed 0 on | bf16 | `int8-max` | |
 |---|--:|--:|---|
-LONGROW
+| 2 layers of 128, 10,000 steps | 3.9348, 3.8530, 3.8802 | 3.9387, 3.8632, 3.8813 | 0.13% higher; at worst 0.26% |
 | distilgpt2 from 3.6017, 20 steps | 3.4599, 3.4621, 3.4926 | 3.4599, 3.4625, 3.4937 | 99.6% of the drop; by seed 100, 99.7 and 99.0% |
 
 Rows have 256 tokens, so only about half of the queries see a whole band. Nothing wide was trained for long: `simulate.py` still has not run on a GPU, as none could be had.
