@@ -15,9 +15,9 @@ Lines are those of a mechanism's own files, without its callers. "Here" refers t
 | Mechanism | Lines | Who still uses it | With it, and without | Verdict |
 |---|--:|---|---|---|
 | [Joiners that own no state](cheaper-changes-of-hosts.md) | 38 | quick or fed jobs with the delay and no stages, on eight hosts or more | It was never timed alone. With it, [real joins](changes-of-real-hosts.md) cost 7, 16 and 22 s, against a goal of 5. | **Deleted.** The slow jobs that it was for have moved. |
-| [Held shards](recovery-from-memory.md) | 410 | all jobs on several hosts. With float gradients, no other cache serves after a kill. | A load of 10.3 s, against 28.8. | Kept. |
+| [Held shards](recovery-from-memory.md) | 410 | all jobs on several hosts. With float gradients, no other cache serves after a kill. | With float gradients, a load of 10.3 s against 28.8. Here, beside kept state, loads were about the same. | Kept. |
 | [Held directions](changes-of-real-hosts.md#the-silent-leader-an-update-that-was-never-committed) | 168 | Muon with saved sums | With stages, a load of 3.6 s against 8.8, and here 4.9 against 7.1. On real hosts, one load lost 66 s without them. | Kept. |
-| [Kept state](every-step-a-checkpoint.md#kept-state) | 280 | all jobs, since a handover moves it | It was never timed alone, but the handover below needs it. | Kept. |
+| [Kept state](every-step-a-checkpoint.md#kept-state) | 280 | all jobs, since a handover moves it | Here a join's load took 4.4 s against 15.5, and a silent loss's 5.8 against 10.6. | Kept. |
 | [Kept weights, and passes during the load](computing-during-the-load.md) | 95 | stages, quick leaves | Here the four steps after a join took 26.0 s, against 28.4. | Kept. |
 | [A leaver's handover](bugs/frequent_clean_leaves_stop_all_progress.md) | 81 | jobs in a bucket | With a leave every 7 s, two stages took 115 steps in 56 s, against 1. Without sums it was 29, against 1. | Kept. |
 | [Weighing a restart for joiners](when-joiners-get-a-restart.md) | 107 | all of lockstep | 58% of the time kept against 47% with a host in a crash loop, but 19% against 23% in one mixed schedule. | Kept. |
@@ -47,7 +47,7 @@ A join gains about two thirds of its load's 3.5 s. That is less than the spread 
 No pass began early after the silent loss in either run, so that row shows only the noise. I didn't trace why.
 
 Held directions were timed with 12 leaves, in one run each. The two loads of the table above read the same bytes from each source, but their chains may have differed in length.
-The switches for held shards, kept state and the handover are in the script, but were not run.
+Kept state and held shards were each switched off in one later run, with 24 leaves. The switch for the handover is in the script, but was not run.
 
 ## Wrong guesses
 
