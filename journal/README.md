@@ -144,6 +144,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The check of replaced fault tests](replaced-fault-tests.md)
 - [Computing during the load](computing-during-the-load.md)
 - [Keeping finished leaves](kept-leaves.md)
+- [What the fleet's step leaves of lockstep](lockstep-caches.md)
 - [The 9B model on real hosts](nine-billion-on-real-hosts.md)
 - [Noticing silence, and stopping in mid-step](noticing-silence.md)
 - [What a change of real hosts costs](changes-of-real-hosts.md)
