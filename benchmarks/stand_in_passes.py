@@ -46,7 +46,7 @@ class Replicas:
         later(self._seconds * FORWARD, partial(go_on, 0))
         return set
 
-    def abandon(self, id: TryId) -> None:
+    def abandon(self, id: TryId, only: int | None = None) -> None:
         self._is_abandoned |= id == self._running
 
     def hold(self, is_held: bool) -> None:

@@ -171,5 +171,5 @@ A host copied a shard's weights for each asker, up to 118 MB. It now holds 128 M
 
 ## What remains
 
-- The capacity leaves out the third state that a slow full save may hold, and it counts every value alike.
+- The capacity counts every value alike. A slow save's [third state](fleet-store.md#a-third-state) holds steps back if it doesn't fit.
 - No whole host has gone through a long chain beside a leaf.

@@ -29,6 +29,8 @@ The leader needn't hear of it, since all that it was told still holds. A flip in
 
 A disk that spoils every file would have its host rebuild for ever, and that counts as progress. So after a shard's second loss its host prefers memory, and at the fourth it fails alone.
 A storm that flipped, zeroed and emptied lean hosts' files broke no promise, and ended no generation for that (M). Owners rebuilt shards, and one host process died of SIGBUS, as one whose file is emptied does.
+A page that a disk can't read gives the same signal. The C module now maps zeros in its place, and marks that mapping. The checksums then find the change, as for any other.
+The mark matters for a state that is being written, whose checksums would be those of the zeros. Without it the handler would have turned a crash into a wrong digest.
 Not covered: a base that changes on the disk between its read and its first checksum is taken for a wrong update, which costs a recheck.
 
 ## Growth
@@ -36,6 +38,21 @@ Not covered: a base that changes on the disk between its read and its first chec
 The long run was repeated, with 1,606 steps and ten guests, and broke no promise (M). From step 159 on, its three host processes grew by 2.2, 3.4 and 2.8 kB a step, where it had been 7. In its last 634 steps that was 1.1, 2.2 and 1.8 kB. Threads and open files stayed level.
 `tracemalloc` then found one more steady leak, of 0.4 kB a step: a directory remembered every folder that it had synced. It now keeps 1,000.
 Nothing else that Python traces grew steadily in 200 steps. The rest may be the allocator's, and that it stops wasn't shown. At 2 kB, two weeks of 30 s steps add 80 MB (W).
+
+Most of that was warming up. Three hosts of a tiny job took 3,440 steps, with a full save every 50 (M). Their host processes grew by 1.2 to 2.4 kB a step from step 250 to 1,000, and by 0.09, 0.20 and 0.27 kB from there to 3,000.
+Python's allocated blocks were level, at 323,000 to 329,000, and `malloc`'s bytes in use grew by at most 0.06 kB a step. The process with most threads also rose twice by 1 to 2 MB at once, which I didn't trace. Agents grew by under 0.15 kB a step. Nothing was changed.
+
+## A third state
+
+A capacity counts two states, and a slow full save holds a third. To count three would have raised the 9B job's fewest hosts from about 20 to 29 (W), for something that is rare.
+So the leader decides no step while some owner's load, and half of what it has yet to save of earlier steps, is over its capacity.
+
+## Step 1 and the initial save
+
+Step 1 waits for that save wherever it outlasts two leaves, once in a run. For the 2B job at 400 MB/s that is up to 80 s (W). I left it, since each way round it costs more:
+
+- To apply steps before their commit gives up the rule on which every heir relies.
+- A base with no files would have every reader draw or fetch the starting weights, which may be gone by then.
 
 ## A rebuild's reads
 

@@ -20,7 +20,9 @@ A host that misses the takeover gets back each shard whose heir has no state yet
 Its total fails its own check before a spot check can see it. But a sender's wrong check gives the same failure, so a count of failures could bar a sound owner.
 Now the owner makes a frame for itself, adds it, and compares with NumPy. If that fails too, the dispute's entry says so, and the next entry bars the machine.
 At first the thread that noticed ran the test, and the outside check showed that a sound one often notices. Now a thread that adds runs it, on each core in turn.
-A machine that errs only now and then, or only in memory, passes that test. It stays in doubt, and each further error costs a recheck and a longer quarantine.
+A machine that errs only now and then, or only in memory, passes that test. It stayed in doubt, and each further error cost a recheck. A job that couldn't spare it went round without end.
+Now a machine that the run has ever suspected decodes each frame by itself before it adds it. If all were sound, no sender can be the cause of a wrong total, so its second error bars it.
+That is a second decode of every frame, for the rest of the run and on those machines only. It wasn't timed. A sender whose checks are wrong is still not named.
 The notices had spoken of "this host" on every host, and of two results where there was one.
 
 ## Machines that are killed often

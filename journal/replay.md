@@ -30,6 +30,32 @@ Three hosts of two ranks, started a second apart, replayed 3 of 11 stretches of 
 receipt. Each stretch has its own election, and with `--min-hosts 2` each began on two hosts and grew to three 3 to 12 steps later.
 No replay was timed, or run on more than one machine.
 
+### Without saves, and on the fleet's step
+
+A scratch run was an ordinary run, so it first saved its borrowed increment in full, and then its last step. For one step of the 9B job that is 294 GB which nobody reads.
+Now its start entry names the borrowed chain, its origin is owed no save, and its last step is only logged. `inspect`, and the way round a damaged checkpoint, still ask for the last state.
+
+With the chain in its log, the fleet's step needed only a listing of the lender's folders. A replay takes it whenever training would. Lockstep still saves no sums there, since from step 0 they would need a base.
+
+One run each, on MinIO behind 12 MB/s, for step 5 of 47M parameters, from a killed run with only increments, and with a watchdog of 25 s. The cores were crowded, so the seconds only show that no time-out trips.
+
+| | Seconds | The scratch store | A host's peak, GB: in the load; in all |
+|---|--:|--:|--:|
+| three hosts, the fleet's step, TP 2 | 104 | 248 kB | 2.2; 2.4 |
+| four hosts, two stages, TP 2 | 222, of which the load took 86 | 252 kB | 0.76; 3.1 |
+
+| `plan` for 64 rows of the 9B job in `int8-max`, seconds a step | 24 hosts | 32 | 40 |
+|---|--:|--:|--:|
+| the fleet's step | 1,390 | 1,010 | 798 |
+| lockstep, with 24, 16 and 10 stages | 2,000 | 883 | 599 |
+
+- We had guessed that the fleet's step would be far quicker. On calm hosts the plan doesn't say so, since stages recompute less. It is the default for what a lost host costs.
+- My first try began at step 0. For 20 s after its last host was killed, the run still said that it was waiting for hosts, so its increments might have been deleted. A replay now says when it starts earlier for that reason.
+- Reading the time-outs found a bug in training. After a load of over two watchdogs, every host had "computed no leaf" for that long, and those that the job could spare were left out. The simulated fleet then got no further. That clock now starts after the load.
+- A replay from step 1 past that step still saves the initial state, as its increments' base. To borrow the run's would leave the initial weights unchecked.
+
+### Receipts
+
 A receipt names a head, which fixes every digest before it. The report compares each step's digest then and now, and doesn't
 void a receipt at a rewind: steps that were trained again with the same bits have been recomputed all the same.
 

@@ -50,12 +50,18 @@ class Deliver(Struct, frozen=True, tag=True):
     """`Done` means that the owner of that tenure will never need this frame again.
 
     The answer is `Lacking` if its total has some of the terms, so that the frame will never fit.
-    It `is_at_risk` if its sender lacks the room to keep its frames until their commit.
     """
 
     tenure: Serial
     frame: Frame
-    is_at_risk: bool = False
+
+
+class GivingUp(Struct, frozen=True, tag=True):
+    """The sender of a delivered frame with that `term` may not keep it until its commit."""
+
+    id: TryId
+    shard: int
+    term: Term
 
 
 class Offer(Struct, frozen=True, tag=True):
@@ -132,5 +138,5 @@ class HandedShard(Struct, frozen=True, tag=True):
     totals: tuple[Frame, ...]
 
 
-Request = Deliver | Offer | FetchWeights | EarlyDifference | FetchShard | FetchState
+Request = Deliver | GivingUp | Offer | FetchWeights | EarlyDifference | FetchShard | FetchState
 Answer = Done | Later | Lacking | Weights | HandedShard

@@ -89,6 +89,10 @@ class Spool:
         self._overdue: Future[Any] | None = None
 
     @property
+    def on_disk(self) -> int:
+        return self._disk.used
+
+    @property
     def room_on_disk(self) -> int:
         """Under its limit. It is negative if that was lowered too far."""
         return self._disk.limit - self._disk.used

@@ -1,6 +1,7 @@
 """Frames reach every owner that lacks them, and the disk never makes a pass wait."""
 
 import math
+from functools import partial
 
 import pytest
 
@@ -8,7 +9,17 @@ from samebits.fleet import coding
 from samebits.fleet.host.outbox import Outbox, Parcel
 from samebits.fleet.host.requests import RETRY_SECONDS, retry_seconds
 from samebits.fleet.messages import Ownership, Serial, TryId
-from samebits.fleet.transfers import Deliver, Done, Frame, Lacking, Later, Offer, Part, Term
+from samebits.fleet.transfers import (
+    Deliver,
+    Done,
+    Frame,
+    GivingUp,
+    Lacking,
+    Later,
+    Offer,
+    Part,
+    Term,
+)
 from samebits.system.spool import Spool
 from tests.fleet.host.fakes import FakeLoop, FakeRequests, FakeThreads
 
@@ -25,6 +36,14 @@ class Scene:
         self.outbox = Outbox(self.loop, self.requests, memory, spool, disk, lambda: None)
         self.owners = [Ownership("a", Serial(1, 1)), Ownership("b", Serial(1, 2))]
         self.outbox.follow(tuple(self.owners))
+        self.warned = []  # the leaves that owners were warned of
+        self.requests.ask = partial(self._ask, self.requests.ask)
+
+    def _ask(self, real, host, request, then):
+        if isinstance(request, GivingUp):
+            self.warned.append((host, request.term.leaf))
+        else:
+            real(host, request, then)
 
     def leaf(self, leaf, step=1, shards=(0,), is_checked=True, count=1):
         parcel = Parcel(TryId(step, b""))
@@ -168,15 +187,12 @@ def test_frames_that_no_owner_has_are_never_given_up():
     assert not scene.outbox.is_full and not any(parcel.is_lost for parcel in parcels)
 
 
-def test_the_oldest_frames_leave_a_full_disk_and_owners_hear_of_the_risk():
-    scene, risks = Scene(frames_in_memory=2, disk_bytes=8 * SIZE), []
+def test_the_oldest_frames_leave_a_full_disk_long_after_their_owners_were_warned():
+    scene = Scene(frames_in_memory=2, disk_bytes=8 * SIZE)
     for leaf in range(20):
         scene.leaf(leaf)
-        (sent,) = scene.requests.take()
-        risks.append(sent.request.is_at_risk)
-        sent.then(Done(), b"")
-        scene.loop.run()
-    assert risks == [False] * 8 + [True] * 12
+        scene.answer()
+        assert scene.warned == [("a", each) for each in range(leaf - 4)]
     scene.move(0, "c")
     assert sorted(scene.answer()) == [("c", leaf) for leaf in range(12, 20)]
 
@@ -187,10 +203,28 @@ def test_frames_that_an_owner_has_make_way_on_the_disk_for_new_shards():
     for leaf in range(1, 8):
         scene.leaf(leaf)
     scene.answer()
-    scene.outbox.limit_disk(3 * SIZE)
+    scene.outbox.limit_disk(3 * SIZE, sure=0)
     scene.move(0, "c")
     scene.outbox.release(waiting, 1)
     assert sorted(scene.answer()) == [("c", 0), ("c", 6), ("c", 7)]
+
+
+def test_an_owner_hears_of_each_frame_that_a_hung_disk_costs_and_so_does_its_heir():
+    scene = Scene(frames_in_memory=4, disk_bytes=10**6, disk_seconds=math.inf)
+    for leaf in range(6):
+        scene.leaf(leaf)
+        scene.answer()
+    scene.move(0, "c", donor="a")
+    assert scene.answer(lacking=()) == []
+    assert scene.warned == [(host, leaf) for host in "ac" for leaf in range(3)]
+
+
+def test_frames_that_no_owner_has_take_only_the_room_that_is_sure_to_stay_free():
+    scene = Scene(frames_in_memory=0)
+    scene.outbox.limit_disk(8 * SIZE, sure=2 * SIZE)
+    for leaf, is_full in enumerate([False, False, True]):
+        scene.leaf(leaf, is_checked=False)
+        assert scene.outbox.is_full == is_full
 
 
 def test_an_heir_that_is_not_ready_is_asked_ever_less_often():

@@ -1,13 +1,14 @@
 """An heir goes on from the total that a lost owner had saved, if that is intact and of its try."""
 
+from functools import partial
+
 import pytest
-from msgspec.structs import replace
 
 from samebits.errors import Unavailable
 from samebits.fleet import messages as m
 from samebits.fleet import transfers as t
 from samebits.fleet.host.memory import Memory
-from samebits.fleet.host.saved_totals import SavedTotals
+from samebits.fleet.host.saved_totals import Risk, SavedTotals
 from samebits.fleet.host.totals import Total
 from samebits.store import open_store
 from samebits.store.log.endings import SAVED_TOTALS, sweep_finished
@@ -45,11 +46,26 @@ def test_only_an_intact_total_of_the_same_try_is_taken(tmp_path):
             assert not taken().leaves
 
 
+def test_a_total_is_saved_for_the_first_frame_that_goes_and_then_as_frames_earn_it():
+    risk, terms, saved_after = Risk(), [t.Term(leaf, 0) for leaf in range(64)], []
+    for count, term in enumerate(terms, 1):
+        risk.frames += 1
+        risk.note_given_up(term)
+        if risk.is_due(hosts=32, uses=1):
+            risk.saves += 1
+            risk.note_saved(frozenset(terms[:count]))
+            saved_after.append(count)
+    assert saved_after == [1, 16, 32, 48, 64]
+    risk = Risk(frozenset(terms), frames=64)
+    risk.note_given_up(terms[0])
+    assert not risk.is_due(hosts=32, uses=1)
+
+
 @pytest.mark.parametrize("store_fails", [False, True])
 def test_an_heir_needs_no_frame_that_a_saved_total_has(tmp_path, monkeypatch, store_fails):
     def ask(host, to, request, payload, on_answer, real=OwnerHost.ask):
         if isinstance(request, t.Deliver):
-            request = replace(request, is_at_risk=True)
+            on_answer = partial(warn, host, to, request.frame, on_answer)
             if (request.frame.id.step, request.frame.shard) == (3, shard):
                 is_last = request.frame.terms[0].leaf == recorded().job.spec.leaves(3) - 1
                 if is_last and not lost:
@@ -57,6 +73,10 @@ def test_an_heir_needs_no_frame_that_a_saved_total_has(tmp_path, monkeypatch, st
                 if lost and not store_fails and request.frame.terms[0] in saved_terms:
                     return on_answer(t.Done(), b"")  # Its sender has given it up.
         return real(host, to, request, payload, on_answer)
+
+    def warn(host, to, frame, on_answer, *answer):
+        on_answer(*answer)
+        host.ask(to, t.GivingUp(frame.id, frame.shard, frame.terms[0]), b"", lambda *_: None)
 
     def write(saved, total, real=SavedTotals.write):
         terms = set(total._terms)

@@ -78,10 +78,14 @@ class Replicas:
         replica.begin(_Leaf(id, order, on_frame, on_result, on_observed))
         return replica.newly_read
 
-    def abandon(self, id: TryId) -> None:
-        """That try's leaves give no more frames, and the result None once they have stopped."""
+    def abandon(self, id: TryId, only: int | None = None) -> None:
+        """That try's leaves give no more frames, and the result None once they have stopped.
+
+        With `only`, that is just for the parcel which has that leaf.
+        """
         for replica in self._replicas:
-            if replica.leaf and replica.leaf.id == id:
+            leaf = replica.leaf
+            if leaf and leaf.id == id and only in (None, *leaf.order.leaves):
                 replica.abandon()
         self._gate.wake()
 

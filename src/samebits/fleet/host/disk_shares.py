@@ -1,23 +1,48 @@
-"""How a host process divides its disk. States can't do without it, and frames can."""
+"""How a host process divides its disk. States can't do without it, and frames can.
 
+So frames that their owners have may fill all that is free at the moment, and give way at once.
+Whatever can't give way gets only what states will never need. See journal/fleet-disk.md.
+"""
+
+from samebits.fleet.host.memory import Memory
+from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.messages import Roster
 from samebits.fleet.shape import Shape
 from samebits.optim import optimizer
 from samebits.optim.state_shards import shards_of
 from samebits.spec import Spec
+from samebits.system.loop import Loop
+from samebits.system.spool import Spool
 
 DIFFERENCES = 4 * 10**9  # A step of the 9B model has up to 3.6 GB.
 BESIDE_STATES = 12  # bytes for each owned value: two totals, and the weights that joiners fetch
+LOOK_SECONDS = 0.1  # A state that finds no room tries again after far longer.
+SLACK = 1 / 16  # of the disk, for what states and differences take between two looks
 
 
 class DiskShares:
-    def __init__(self, spec: Spec, shape: Shape, me: str) -> None:
-        self._shape, self._me = shape, me
-        self._differences = DIFFERENCES * spec.train.delay  # which lie between two open steps
-        self._sizes = [(x.size, 4 * optimizer.slots(spec, x.info)) for x in shards_of(spec)]
+    """It sets the limits of the `differences` and the `outbox`, beside the files of `memory`."""
 
-    def left(self, roster: Roster, is_saving: bool) -> tuple[int, int]:
-        """The bytes for differences and for frames. A full save may hold a third state."""
+    def __init__(
+        self,
+        loop: Loop,
+        spec: Spec,
+        shape: Shape,
+        me: str,
+        memory: Memory,
+        differences: Spool,
+        outbox: Outbox,
+    ) -> None:
+        self._loop, self._shape, self._me = loop, shape, me
+        self._memory, self._differences, self._outbox = memory, differences, outbox
+        self._most_differences = DIFFERENCES * spec.train.delay  # between two open steps
+        self._sizes = [(x.size, 4 * optimizer.slots(spec, x.info)) for x in shards_of(spec)]
+        self._sure = 0  # for frames, whatever else comes
+        if shape.disk_bytes:
+            self._keep_looking()
+
+    def follow(self, roster: Roster, is_saving: bool) -> None:
+        """A full save may hold a third state."""
         owned = (
             values * ((2 + is_saving) * state + BESIDE_STATES)
             for (values, state), owner in zip(self._sizes, roster.owners, strict=True)
@@ -25,4 +50,15 @@ class DiskShares:
         )
         in_files = max(sum(owned) - self._shape.owner_bytes, 0)
         left = max(self._shape.disk_bytes - in_files, 0)
-        return min(left, self._differences), max(left - self._differences, 0)
+        self._differences.limit_disk(min(left, self._most_differences))
+        self._sure = max(left - self._most_differences, 0)
+        self._look()
+
+    def _keep_looking(self) -> None:
+        self._look()
+        self._loop.later(LOOK_SECONDS, self._keep_looking)
+
+    def _look(self) -> None:
+        taken = self._memory.on_disk + self._differences.on_disk
+        free = int((1 - SLACK) * self._shape.disk_bytes) - taken
+        self._outbox.limit_disk(max(free, self._sure), self._sure)

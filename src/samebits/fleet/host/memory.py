@@ -38,6 +38,7 @@ class Memory:
         # One operation on a dict needs no lock.
         self._in_memory: dict[int, int] = {}
         self._in_files: dict[int, int] = {}
+        self._wanted: dict[int, int] = {}  # by thread
         self._lost_pages: dict[int, LostPages] = {}
         self._overdue: Future[Array] | None = None
         self._borrowing = threading.Lock()
@@ -45,7 +46,8 @@ class Memory:
 
     @property
     def on_disk(self) -> int:
-        return sum(self._in_files.copy().values())
+        """With the files that are about to be made."""
+        return sum([*self._in_files.copy().values(), *self._wanted.copy().values()])
 
     def is_a_file(self, array: Array) -> bool:
         """For what `empty` returned."""
@@ -68,14 +70,8 @@ class Memory:
     def empty(self, nbytes: int) -> Array:
         if nbytes < LEAST_FILE_BYTES:
             return np.empty(nbytes, np.uint8)
-        for pause in (0, DISK_SECONDS) if nbytes > self._room() else ():
-            time.sleep(pause)
-            with suppress(Refused):  # Without room on a disk, memory is the only hope.
-                if (array := self._in_a_file(nbytes)) is None:
-                    break
-                self._lost_pages[key := id(array.base)] = LostPages(array)
-                weakref.finalize(array.base, self._lost_pages.pop, key)
-                return _counted(array, self._in_files)
+        if nbytes > self._room() and (array := self._on_the_disk(nbytes)) is not None:
+            return array
         return _counted(recycling.empty(nbytes)[:], self._in_memory)
 
     def for_rebuilding(self, nbytes: int) -> Array:
@@ -87,6 +83,22 @@ class Memory:
                 array.fill(0)  # so that the next rebuild sees what is left
                 return array
         return self.empty(nbytes)
+
+    def _on_the_disk(self, nbytes: int) -> Array | None:
+        """Without room there, memory is the only hope."""
+        self._wanted[threading.get_ident()] = nbytes
+        try:
+            for pause in 0, DISK_SECONDS:
+                time.sleep(pause)
+                with suppress(Refused):
+                    if (array := self._in_a_file(nbytes)) is None:
+                        break
+                    self._lost_pages[key := id(array.base)] = LostPages(array)
+                    weakref.finalize(array.base, self._lost_pages.pop, key)
+                    return _counted(array, self._in_files)
+            return None
+        finally:
+            del self._wanted[threading.get_ident()]
 
     def _in_a_file(self, nbytes: int) -> Array | None:
         """None if the disk hangs or spoils files, and memory can do without it."""

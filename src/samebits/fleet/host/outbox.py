@@ -2,7 +2,7 @@
 
 What memory has no room for goes to the disk. A frame that is delivered is only kept in case its
 owner is lost, so it is given up if the disk is slow or full. Passes wait only for the others.
-Owners then save their totals, so the oldest frames on the disk are needed least.
+The oldest go first. An owner is warned while half of the room is left, and saves its total by then.
 """
 
 from collections import Counter, defaultdict
@@ -14,12 +14,11 @@ from samebits.fleet import coding
 from samebits.fleet.host.requests import Requests, retry_seconds
 from samebits.fleet.host.threads import Threads
 from samebits.fleet.messages import Ownership, Serial, TryId
-from samebits.fleet.transfers import Answer, Deliver, Done, Frame, Lacking, Offer
+from samebits.fleet.transfers import Answer, Deliver, Done, Frame, GivingUp, Lacking, Offer
 from samebits.system.loop import Callback, Loop
 from samebits.system.spool import Bytes, Lost, Spool, Spooled
 
 WRITE_AGAIN_SECONDS = 0.1  # after the disk has refused
-RISKY_STEPS = 2  # after the last of which a frame was given up
 # With so much of its memory left, frames go to the disk. With half as much, delivered ones go.
 HEADROOM, MOST_HEADROOM = 0.5, 1 << 30
 BURST = 4  # of the largest frames, for which the disk keeps room in a small memory
@@ -47,6 +46,10 @@ class Kept:
     asking: Serial | None = None  # the tenure whose owner has yet to answer about it
     delivered: Serial | None = None  # to this tenure
 
+    @property
+    def nbytes(self) -> int:
+        return sum(part.size for part in self.frame.parts)
+
 
 class Outbox:
     """`changed` is called when a parcel is lost, and when `is_full` may have changed."""
@@ -72,7 +75,10 @@ class Outbox:
         # Those in memory, by whether they are delivered and then by step, the oldest first.
         self._in_memory: dict[tuple[bool, int], dict[Kept, None]] = defaultdict(dict)
         self._delivered_on_disk: dict[Kept, None] = {}  # the oldest first
-        self._at_risk_through = 0  # this step
+        self._waiting_on_disk: dict[Kept, int] = {}  # the others there, with their bytes
+        self._unwarned: dict[Kept, None] = {}  # the delivered ones, the oldest first
+        self._unwarned_bytes = 0
+        self._disk_bytes = self._sure_bytes = spool.room_on_disk
         self._bytes = 0
         self._is_writing = False
 
@@ -98,9 +104,12 @@ class Outbox:
                 del self._refusals[shard]
                 self._serve(shard, self._by_shard[shard])
 
-    def limit_disk(self, nbytes: int) -> None:
-        self._spool.limit_disk(nbytes)
-        self._make_room()
+    def limit_disk(self, nbytes: int, sure: int) -> None:
+        """Frames that no owner has can't give way, so they get only what is `sure` to stay free."""
+        if (nbytes, sure) != (self._disk_bytes, self._sure_bytes):
+            self._disk_bytes, self._sure_bytes = nbytes, sure
+            self._spool.limit_disk(nbytes)
+            self._make_room()
 
     def add(self, parcel: Parcel, frame: Frame, payload: Bytes) -> None:
         kept = Kept(parcel, frame, payload)
@@ -147,10 +156,8 @@ class Outbox:
         read = partial(self._read, kept, not kept.is_new)
         kept.is_new = False
         self._delivered_on_disk.pop(kept, None)  # An heir needs it.
-        nbytes = sum(part.size for part in kept.frame.parts)
         then = partial(self._on_answer, owner, [kept])
-        request = Deliver(owner.tenure, kept.frame, kept.frame.id.step <= self._at_risk_through)
-        self._requests.send(owner.host, request, read, nbytes, then)
+        self._requests.send(owner.host, Deliver(owner.tenure, kept.frame), read, kept.nbytes, then)
 
     def _read(self, kept: Kept, is_suspect: bool) -> list[Bytes] | None:
         """On any thread. An owner checks each frame, and may have refused this one for a flip."""
@@ -192,7 +199,13 @@ class Outbox:
             self._in_memory[True, kept.frame.id.step][kept] = None
         if kept.spooled:
             self._delivered_on_disk[kept] = None
+        self._waiting_on_disk.pop(kept, None)
         kept.delivered = tenure
+        if kept not in self._unwarned:
+            self._unwarned[kept] = None
+            self._unwarned_bytes += kept.nbytes
+        if kept.payload is None and not kept.spooled:  # An heir has it from its donor.
+            self._warn(kept)
         del self._refusals[kept.frame.shard]
 
     def _retry(self, shard: int) -> None:
@@ -213,11 +226,24 @@ class Outbox:
     def _forget(self, kept: Kept) -> None:
         self._free(kept)
         self._delivered_on_disk.pop(kept, None)
+        self._waiting_on_disk.pop(kept, None)
+        self._count_as_warned(kept)
         kept.spooled = None
 
+    def _warn(self, kept: Kept) -> None:
+        frame, host = kept.frame, self._owners[kept.frame.shard].host
+        if kept in self._unwarned and host:
+            warning = GivingUp(frame.id, frame.shard, frame.terms[0])
+            self._requests.ask(host, warning, lambda *_: None)
+        self._count_as_warned(kept)
+
+    def _count_as_warned(self, kept: Kept) -> None:
+        if kept in self._unwarned:
+            del self._unwarned[kept]
+            self._unwarned_bytes -= kept.nbytes
+
     def _give_up(self, frames: dict[Kept, None]) -> None:
-        kept = next(iter(frames))
-        self._at_risk_through = max(self._at_risk_through, kept.frame.id.step + RISKY_STEPS)
+        self._warn(kept := next(iter(frames)))
         self._forget(kept)
 
     def _clear_the_disk(self, nbytes: int) -> None:
@@ -241,6 +267,8 @@ class Outbox:
 
     def _make_room(self) -> None:
         """The later step's frames go first, since the older step holds up everything."""
+        while self._unwarned_bytes > (self._memory_bytes + self._disk_bytes) / 2:
+            self._warn(next(iter(self._unwarned)))
         while self.is_short and (spare := self._next_to_leave(delivered=True)):
             self._give_up(spare)
         self._clear_the_disk(0)
@@ -252,10 +280,13 @@ class Outbox:
             batch.append(kept)
             if (nbytes := nbytes + len(kept.payload or b"")) > _WRITE_BYTES:
                 break
-        if batch:
+        if batch and (batch[0].delivered or self._may_wait_on_disk(nbytes)):
             self._clear_the_disk(nbytes)
             self._is_writing = True
             self._disk.run(partial(self._write, batch), partial(self._on_written, batch))
+
+    def _may_wait_on_disk(self, nbytes: int) -> bool:
+        return sum(self._waiting_on_disk.values()) + nbytes <= self._sure_bytes
 
     def _next_to_leave(self, delivered: bool) -> dict[Kept, None]:
         keys = [key for key in self._in_memory if key[0] == delivered]
@@ -277,6 +308,8 @@ class Outbox:
                 self._free(kept)
                 if kept.delivered:
                     self._delivered_on_disk[kept] = None
+                else:
+                    self._waiting_on_disk[kept] = spooled.nbytes
         self._loop.later(0 if all(written) else WRITE_AGAIN_SECONDS, self._write_on)
 
     def _write_on(self) -> None:

@@ -3,7 +3,7 @@
 `advance` starts whatever the table and the shard's state allow, so it may be called at any time.
 """
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass
@@ -20,7 +20,7 @@ from samebits.fleet import transfers as t
 from samebits.fleet.host import acquire
 from samebits.fleet.host.files import Files, FileWriter
 from samebits.fleet.host.memory import Memory
-from samebits.fleet.host.saved_totals import LEAVES_A_HOST, SavedTotals
+from samebits.fleet.host.saved_totals import Risk, SavedTotals
 from samebits.fleet.host.serving import Reply, WeightServer
 from samebits.fleet.host.state import State
 from samebits.fleet.host.state_files import StateFiles
@@ -77,7 +77,7 @@ class OwnedShard:
         self.handed: dict[int, State] = {}  # which an heir may be fetching, by their steps
         self._state: State | None = None
         self._totals: dict[m.TryId, Total] = {}
-        self._at_risk = Counter[int]()  # by step: the frames since its total was last saved
+        self._risks = defaultdict[m.TryId, Risk](Risk)
         self._looked_in_store: m.Serial | None = None  # in this tenure, for saved totals
         self._summed: m.Summed | None = None
         self._stored: _Stored | None = None
@@ -123,7 +123,7 @@ class OwnedShard:
 
         def added(answer: t.Answer) -> None:
             reply(answer, ())
-            self._at_risk[frame.id.step] += request.is_at_risk
+            self._risks[frame.id].frames += 1
             self.advance()
 
         if not (total := self._total(frame.id)):
@@ -132,6 +132,12 @@ class OwnedShard:
             reply(outcome(total), ())
         else:
             self._workers.then(self._workers.sums.submit(partial(add, total), frame.id.step), added)
+
+    def on_giving_up(self, warning: t.GivingUp) -> None:
+        if (total := self._totals.get(warning.id)) and not total.lacking([warning.term]):
+            self._risks[warning.id].note_given_up(warning.term)
+            if self.tenure:
+                self._save_a_total()
 
     def lacking(self, offer: t.Offer) -> t.Answer:
         total = self._total(offer.id)
@@ -226,36 +232,43 @@ class OwnedShard:
             for id, total in self._totals.items()
             if id.step > commit.step and tries.get(id.step, id) == id
         }
-        for step in [each for each in self._at_risk if each <= commit.step]:
-            del self._at_risk[step]
+        for id in self._risks.keys() - self._totals.keys():
+            del self._risks[id]
         self._unsaved = {at: x for at, x in self._unsaved.items() if self._needs_saving(at)}
         self._written = {key: x for key, x in self._written.items() if self._needs_saving(key[0])}
         self._server.forget_through(commit.step)
 
     def _take_saved_totals(self) -> None:
+        def note(_: None) -> None:
+            for total in totals:
+                self._risks[total.id].note_saved(total.terms)
+
         if self.awaits or self._looked_in_store == self.tenure:
             return
         self._looked_in_store, shared = self.tenure, self._shared
         new = (self._total(x.id) for x in shared.commit.open if x.id not in self._totals)
         if self.shard.uses and (totals := [each for each in new if each]):
             add = partial(shared.saved_totals.add_to, totals)
-            self._run("saved totals", self._workers.reads.submit(add), lambda _: None)
+            self._run("saved totals", self._workers.reads.submit(add), note)
 
     def _save_a_total(self) -> None:
         """It waits while the host has an increment to upload."""
         shared = self._shared
-        enough = max(LEAVES_A_HOST * shared.hosts, 1) * len(self.shard.uses)
-        due = next((id for id in self._totals if self._at_risk[id.step] >= enough), None)
+        risks = self._risks.items()
+        due = next((id for id, x in risks if x.is_due(shared.hosts, len(self.shard.uses))), None)
         if not due or "save a total" in self._busy:
             return
 
-        def save() -> None:
+        def save() -> frozenset[t.Term]:
             self._workers.increments.wait_until_idle()
-            if self.tenure and (total := self._totals.get(due)):
-                shared.saved_totals.write(total)
+            if not (self.tenure and (total := self._totals.get(due))):
+                return frozenset()
+            terms = total.terms
+            shared.saved_totals.write(total)
+            return terms
 
-        del self._at_risk[due.step]
-        self._run("save a total", self._workers.totals.submit(save), lambda _: None)
+        (risk := self._risks[due]).saves += 1
+        self._run("save a total", self._workers.totals.submit(save), risk.note_saved)
 
     def _rebuild(self) -> None:
         shared, state = self._shared, self._state

@@ -62,7 +62,7 @@ class Owner:
         workers.matrices.limit, for_lanes = lanes_for(job.spec, threads, memory_bytes)
         if for_lanes:  # They can use every core, but beside the passes they get only half.
             workers.matrices.on_busy = pause_passes
-        memory = Memory(memory_bytes - for_lanes, job.spec.open_steps)
+        self.memory = memory = Memory(memory_bytes - for_lanes, job.spec.open_steps)
         updater = Updater(workers, memory)
         self._shared = Shared(
             job.spec,
@@ -130,6 +130,9 @@ class Owner:
                 answer(t.Lacking(()), ())
             case t.Offer(tenure) if held and held.takes_frames(tenure):
                 answer(held.lacking(request), ())
+            case t.GivingUp() if held:
+                held.on_giving_up(request)
+                answer(t.Done(), ())
             case t.FetchWeights() if held:
                 held.serve_weights(request, answer)
             case t.FetchShard(_, tenure) if self._has_heard_of(number, tenure):

@@ -139,6 +139,8 @@ class Passes:
         """Call it when the copies or the outbox have changed."""
         self._replicas.hold(self._outbox.is_full)
         for each in self._running:
+            if each.parcel.is_lost:
+                self._drop(each)
             self._check_if_due(each)
         ready = self._copies.ready()
         while self._waiting and self._replicas.free():
@@ -162,11 +164,17 @@ class Passes:
             if earlier and not earlier.parcel.is_lost:
                 continue
             if earlier:
-                self._outbox.discard(earlier.parcel)
+                self._drop(earlier)
             new.leaves.append(leaf)
             self._passes[claim.id, leaf] = new
         if new.leaves:
             self._waiting.append(new)
+
+    def _drop(self, lost: _Pass) -> None:
+        """Its leaves are computed again from their start, so the rest of its pass is of no use."""
+        if lost in self._running and not lost.parcel.is_discarded:
+            self._replicas.abandon(lost.parcel.id, only=lost.leaves[0])
+        self._outbox.discard(lost.parcel)
 
     def _seconds_left(self, each: _Pass) -> float:
         a_leaf = self._leaf_seconds.get(each.parcel.id.is_held_out, math.inf)

@@ -75,7 +75,6 @@ class HostProcess:
         self._moves, self._is_advancing = 0, False
         self._capacity, self._sums = shape.capacity, shape.replicas * shape.has_sum
         self._held = HeldRequests(loop)
-        self._disk = DiskShares(job.spec, shape, me.name)
         self._reports = Reports(loop, self._state, send)
         self._peers = peers.Peers(
             loop,
@@ -130,6 +129,8 @@ class HostProcess:
         self._early = EarlyDifferences(requests, self._ask_owner) if has_room else None
         disk = Threads(loop, "spool", 1)
         self._outbox = Outbox(loop, requests, for_frames, Spool(0, 0), disk, self._changed)
+        users = self._owner.memory, self._differences, self._outbox
+        self._disk = DiskShares(loop, job.spec, shape, me.name, *users)
         self._passes = Passes(
             shards,
             replicas,
@@ -152,9 +153,7 @@ class HostProcess:
             self._fetches.follow(roster)
             self._outbox.follow(roster.owners)
         if roster and (roster is not before.roster or table.saves is not None):
-            differences, frames = self._disk.left(roster, is_saving=bool(self._table.saves))
-            self._differences.limit_disk(differences)
-            self._outbox.limit_disk(frames)
+            self._disk.follow(roster, is_saving=bool(self._table.saves))
         if roster and commit:
             self._checks.follow(self._table)
             self._owner.follow(self._table)

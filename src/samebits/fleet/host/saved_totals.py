@@ -1,4 +1,4 @@
-"""Totals that owners leave in the store for an heir, while senders have no room to keep frames.
+"""Totals that owners leave in the store for an heir, before senders give up their frames.
 
 Without them, one silent loss has nearly every finished leaf computed again. They are a cache: a
 file that is missing, old or damaged costs only those leaves. See journal/fleet-disk.md.
@@ -7,17 +7,18 @@ file that is missing, old or damaged costs only those leaves. See journal/fleet-
 import threading
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import dataclass, field
 
 from msgspec import DecodeError, Struct, msgpack
 
 from samebits.errors import SamebitsError
 from samebits.fleet import coding
 from samebits.fleet.host.totals import ChangedFrame, Total
-from samebits.fleet.transfers import Frame
+from samebits.fleet.transfers import Frame, Term
 from samebits.store.backends.files import Store
 from samebits.store.log.endings import SAVED_TOTALS
 
-LEAVES_A_HOST = 0.5  # whose frames are at risk, from one save of a total to the next
+LEAVES_A_HOST = 0.5  # whose frames earn a total another save. That bounds the store's traffic.
 _MOST_BYTES = 1 << 40
 
 
@@ -27,6 +28,27 @@ class _File(Struct, frozen=True, array_like=True):
     frame: bytes
     checksum: bytes
     code: memoryview
+
+
+@dataclass
+class Risk:
+    """What decides when a total is saved. It has had so many `frames`, and so many `saves`."""
+
+    saved: frozenset[Term] = frozenset()
+    given_up: set[Term] = field(default_factory=set)  # and not saved
+    frames: int = 0
+    saves: int = 0
+
+    def note_given_up(self, term: Term) -> None:
+        self.given_up |= {term} - self.saved
+
+    def note_saved(self, terms: frozenset[Term]) -> None:
+        self.saved = terms
+        self.given_up -= terms
+
+    def is_due(self, hosts: int, uses: int) -> bool:
+        earned = self.frames / (max(LEAVES_A_HOST * hosts, 1) * max(uses, 1))
+        return bool(self.given_up) and self.saves <= earned
 
 
 class SavedTotals:

@@ -63,6 +63,11 @@ class Total:
     def is_whole(self) -> bool:
         return self.leaves.bit_count() == self._count
 
+    @property
+    def terms(self) -> frozenset[Term]:
+        """It takes no lock, so a frame that is being added may or may not count."""
+        return frozenset(self._terms.copy())
+
     def lacking(self, terms: Iterable[Term]) -> tuple[Term, ...]:
         return tuple(term for term in terms if term not in self._terms)
 
