@@ -1,6 +1,6 @@
 # A fleet's disks: saved totals, and disks that fail
 
-Figures are measured (M) on four shared Ice Lake vCPUs, simulated (S), or worked out (W). No 9B fleet has run with any of this.
+Figures are measured (M) on four shared Ice Lake vCPUs, simulated (S), or worked out (W). The real 9B fleet ran with all of it but [the last change](#what-the-real-fleet-showed).
 
 ## The problem
 
@@ -34,7 +34,7 @@ Frames get only what the disk's rate leaves after states, differences and attent
 | but with no spool | 78.0 | 78.0 | 83.4 |
 
 Saved totals beat endless room, since they also keep the lost host's own leaves. With fast kernels a step is short, so a loss costs less. That column flatters every row: states and attention alone would overload that disk, and the model lets them.
-To end a pass as soon as its leaf must be redone gained 2.5 points with no spool and 0.4 to 1.4 with one, so I didn't build it.
+To end a pass as soon as its leaf must be redone gained 2.5 points with no spool and 0.4 to 1.4 with one, so at first I didn't build it.
 
 My guess had been that 8 GB would lose 2.5 points to endless room, and that saved totals wouldn't pay. I had counted two leaves a host. But a commit comes a leaf's time after its last claim, and a loss delays it further, so hosts hold three or four.
 
@@ -101,8 +101,40 @@ A state whose file has changed is [now rebuilt](fleet-store.md#a-state-whose-fil
 An independent check zeroed one sector of a total in a file, and 30 wrong steps were committed. The check was a plain sum, and small signed values often add up to nothing.
 Each value now has an odd weight for its row and one for its column. That takes 0.40 ns a value in place of 0.21 (M), or 1% of a 2B leaf. Totals are no longer files, either.
 
+## What the real fleet showed
+
+Three of 32 hosts went silent, and 17 of the 21 leaves under way on other hosts ran again. Later five of 59 did, and 20 of a step's 72 leaves ran again, which delayed its commit by about 350 s (M). There were three causes.
+
+- **Frames had 0.7 GB, for leaves of 4.9.** Every other use was reserved at its peak, while the disk had 4 to 9 of its 20 GB in use. The simulation had given them 3 GB or more.
+- **A total was saved too late.** Its owner heard of the risk only after the first frame had gone, and then waited for half a leaf from each host. So senders did hope in vain.
+- A pass whose leaf was lost ran on to its end.
+
+Now delivered frames have whatever states and differences aren't using, less a sixteenth of the disk. The host looks ten times a second. That is about 6 GB on 32 hosts, and 1.4 during an update (W).
+A frame that no owner has can't give way, so such frames get only the old, sure share. Attention's results keep theirs too: they fill it in every leaf, so frames could hold it only until the next forward pass.
+
+A sender warns an owner of a frame once newer ones fill half of its room, or as it drops one for a slow disk. The owner saves its total unless the last save had that frame. A total gets one save at once, and another for each half a leaf from every host.
+For 64 rows on 32 hosts that is at most 50 GB in a step of 600 s, or a fifth of the store's rate (W). The warning needs no answer, since a sender can't wait for one anyway.
+
+A lost pass now stops. To let it go on and end its redo early would save little: an owner's shards lie all through the model, so the redo must get nearly as far as the pass had.
+
+`experiments/leaves_after_a_loss.py` has eight real hosts in the 9B job's proportions, with leaves stretched to 6 s, and kills one at eight drawn moments. One run of each, with the same draws (M):
+
+| | Survivors' leaves run again, at each loss | Mean | Saves of all totals in a step | Seconds for 24 steps |
+|---|---|--:|--:|--:|
+| before | 6, 3, 3, 6, 0, 0, 0, 0 | 2.2 | 3.7 | 414 |
+| only the warnings, and the stop | 3, 1, 2, 4, 0, 3, 0, 3 | 2.0 | 4.4 | 423 |
+| **those, and the free disk** | 1, 0, 0, 0, 0, 0, 0, 0 | **0.1** | 2.9 | 406 |
+
+So the room is what pays, and the warnings alone gain nothing. I didn't run the room without them, or the stop by itself. The seconds hardly differ, and the runs shared their cores. One of the losses before was the leader's.
+
+### A host with no room for the difference
+
+Seven idle hosts waited 170 s for a commit, though the older step had no leaf left (M). Such a host is ready for one step only, and it stayed with the older. Now each table names the step whose leaves would go out next, and the host moves there.
+The differences' share had also counted totals, which are never files, and had a cap of 4 GB. It is now all that states can never need: 5.4 GB for a host with 278M values (W).
+
 ## What remains
 
 - These hosts had memory to fall back on. A 9B host among 64 has none, so a disk that fills or fails later costs that host.
 - A state's file is closed on the host process's loop, which a slow disk holds up.
+- No whole 9B host has run with the disk shared in this way. A state that finds the disk full of frames waits a second for them to go, and then takes memory.
 - No test had a real disk that was slow, nor a real shortage of page cache.

@@ -51,6 +51,8 @@ def install(traps):
 
     def begin_reading(copies, step, real=WorkingCopies.begin_reading):
         copy = real(copies, step)
+        if copy is not None and (traps / "note steps").exists():
+            (traps / f"began step.{step}").touch()
         if copy is not None and takes("flip masters" if step < 0 else "flip weights"):
             copies._shards[-1].rows[copy].weights.reshape(-1).view(np.uint8)[-2] ^= 64
         return copy

@@ -168,6 +168,7 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
     While the fleet `has_leaves_left`, nobody waits for an update, so passes go on beside it.
     A host that `is_leaving` cuts its parcels short.
     The step that is `digest_only` ends a replay, so it gets no increment.
+    A host that can be ready for only one step gets ready for the `wanted_step`, or else the older.
     """
 
     serial: Serial
@@ -181,6 +182,7 @@ class Table(Struct, frozen=True, tag=True, omit_defaults=True):
     conclusions: tuple[Conclusion, ...] = ()
     is_leaving: bool = False
     digest_only: int = 0
+    wanted_step: int = 0
 
     def after(self, last: "Table") -> "Table":
         """This table with all its parts, and only the claims that `last` can't have had."""

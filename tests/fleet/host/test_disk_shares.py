@@ -30,7 +30,7 @@ class Host:
 def test_states_take_the_disk_from_frames_first_and_then_from_differences():
     def left(*arguments, **keywords):
         host = Host(*arguments, **keywords)
-        return host.differences.limit, host.frames.sure
+        return host.differences.limit - host.frames.sure, host.frames.sure
 
     assert left(Ownership("other", Serial())) == (DIFFERENCES, 3 * STATE)
     assert left(MINE, owner_bytes=4 * STATE) == (DIFFERENCES, 3 * STATE)

@@ -15,7 +15,8 @@ from samebits.system.loop import Loop
 from samebits.system.spool import Spool
 
 DIFFERENCES = 4 * 10**9  # A step of the 9B model has up to 3.6 GB.
-BESIDE_STATES = 12  # bytes for each owned value: two totals, and the weights that joiners fetch
+# Bytes for each owned value: totals, which only push states out of memory, and joiners' weights.
+TOTALS, WEIGHTS = 10, 2
 LOOK_SECONDS = 0.1  # A state that finds no room tries again after far longer.
 SLACK = 1 / 16  # of the disk, for what states and differences take between two looks
 
@@ -35,7 +36,7 @@ class DiskShares:
     ) -> None:
         self._loop, self._shape, self._me = loop, shape, me
         self._memory, self._differences, self._outbox = memory, differences, outbox
-        self._most_differences = DIFFERENCES * spec.train.delay  # between two open steps
+        self._usual_differences = DIFFERENCES * spec.train.delay  # between two open steps
         self._sizes = [(x.size, 4 * optimizer.slots(spec, x.info)) for x in shards_of(spec)]
         self._sure = 0  # for frames, whatever else comes
         if shape.disk_bytes:
@@ -43,15 +44,13 @@ class DiskShares:
 
     def follow(self, roster: Roster, is_saving: bool) -> None:
         """A full save may hold a third state."""
-        owned = (
-            values * ((2 + is_saving) * state + BESIDE_STATES)
-            for (values, state), owner in zip(self._sizes, roster.owners, strict=True)
-            if self._me in (owner.host, owner.donor)
-        )
-        in_files = max(sum(owned) - self._shape.owner_bytes, 0)
-        left = max(self._shape.disk_bytes - in_files, 0)
-        self._differences.limit_disk(min(left, self._most_differences))
-        self._sure = max(left - self._most_differences, 0)
+        pairs = zip(self._sizes, roster.owners, strict=True)
+        owned = [sizes for sizes, owner in pairs if self._me in (owner.host, owner.donor)]
+        states = sum(values * ((2 + is_saving) * state + WEIGHTS) for values, state in owned)
+        in_memory = max(self._shape.owner_bytes - TOTALS * sum(values for values, _ in owned), 0)
+        left = max(self._shape.disk_bytes - max(states - in_memory, 0), 0)
+        self._differences.limit_disk(left if self._usual_differences else 0)
+        self._sure = max(left - self._usual_differences, 0)
         self._look()
 
     def _keep_looking(self) -> None:

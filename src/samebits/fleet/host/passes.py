@@ -74,7 +74,7 @@ class Passes:
         self._watchdog = watchdog
         self._values = sum(shard.size * len(shard.uses) for shard in shards)
         self._open: dict[TryId, OpenStep] = {}  # the older first
-        self._awaited: int | None = None  # the step whose leaves the next commit needs first
+        self._awaited: int | None = None  # the step whose leaves the leader would give out next
         self._passes: dict[tuple[TryId, int], _Pass] = {}
         self._waiting: list[_Pass] = []
         self._running: set[_Pass] = set()
@@ -82,11 +82,17 @@ class Passes:
         self.moves = 0
 
     def follow(
-        self, steps: Sequence[OpenStep], claims: Sequence[Claim], is_scoring: bool = False
+        self,
+        steps: Sequence[OpenStep],
+        claims: Sequence[Claim],
+        is_scoring: bool = False,
+        wanted: int = 0,
     ) -> None:
-        """While the fleet `is_scoring`, the last of the `steps` is awaited, and not the first."""
+        """It awaits any `wanted` step, or else the first, or the last if it `is_scoring`."""
         before, self._open = self._open, {each.id: each for each in steps}
         self._awaited = steps[-1 if is_scoring else 0].id.step if steps else None
+        if any(each.id.step == wanted for each in steps):
+            self._awaited = wanted
         for id in before.keys() - self._open.keys():
             self._replicas.abandon(id)
         for key in [key for key in self._passes if key[0] not in self._open]:

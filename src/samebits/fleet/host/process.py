@@ -158,7 +158,8 @@ class HostProcess:
             self._checks.follow(self._table)
             self._owner.follow(self._table)
             self._copies.follow(commit.passes)
-            self._passes.follow(commit.passes, self._table.claims, commit.goes_first)
+            wanted = 0 if commit.held_out else table.wanted_step
+            self._passes.follow(commit.passes, self._table.claims, commit.goes_first, wanted)
         self._replicas.keep_going(bool(self._table.has_leaves_left))
         if table.is_leaving:
             self._passes.cut_short()

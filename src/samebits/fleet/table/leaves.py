@@ -127,6 +127,13 @@ class Leaves:
                 if not (free := [host for host in free if host.room > 0]):
                     return
 
+    def wanted_step(self, hosts: Iterable[HostView], last_step: int, now: float) -> int:
+        """That of the next leaf to give out, or else the later. It is 0 if no host must choose."""
+        tries = [each for each in self.tries.values() if each.id.step <= last_step]
+        if all(each.id.step in host.report.ready for host in hosts for each in tries):
+            return 0
+        return next(self._by_urgency(tries, now), (tries[-1], 0))[0].id.step
+
     def give_spares(self, hosts: Iterable[HostView], last_step: int, now: float) -> None:
         """An idle host that owes spot checks computes a leaf that another has. Nobody awaits it.
 

@@ -88,6 +88,7 @@ class FleetTable:
         self._to_drop: dict[str, str] = {}
         self.owing: set[str] = set()  # the hosts that have work to do on a shard
         self._step_began = now
+        self._wanted_step = 0
 
     @property
     def step(self) -> int:
@@ -174,6 +175,7 @@ class FleetTable:
         self._order_the_passes()
         self._leaves.give_out(self._hosts.values(), last, now)
         self._leaves.give_spares(self._hosts.values(), last, now)
+        self._wanted_step = self._leaves.wanted_step(self._hosts.values(), last, now)
         work = self._status.work_by_host(self._saves.wanted())
         self.owing = work.owing
         loads = {name: load.work for name, load in self._owners.loads().items()}
@@ -197,7 +199,8 @@ class FleetTable:
         table = m.Table(self._serial, host.report.number, claims=claims, is_leaving=is_leaving)
         news = {key: part for key, (at, part) in self._parts.items() if at > host.report.seen}
         conclusions = self.checks.conclusions if name == self._leader else ()
-        return replace(table, conclusions=conclusions, digest_only=self._digest_only, **news)
+        table = replace(table, digest_only=self._digest_only, wanted_step=self._wanted_step)
+        return replace(table, conclusions=conclusions, **news)
 
     def take_whole_step(self, names: Sequence[str], now: float) -> WholeStep | None:
         """The next step, once. Its record has the rows and seconds of these hosts, in order."""
