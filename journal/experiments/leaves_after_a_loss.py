@@ -3,8 +3,8 @@
     python journal/experiments/leaves_after_a_loss.py FOLDER LOSSES
 
 Eight real hosts take 16 leaves a step. A leaf is stretched to 6 s, of which backward has four. The
-disk has 3.1 leaves' frames, of which a state takes 0.94 and the differences up to 0.8, and the store takes a whole
-fleet's totals in a twelfth of a leaf's time. Run it under each release's PYTHONPATH.
+disk has 3.1 leaves' frames, of which a state takes 0.94 and the differences up to 0.8. The store
+takes a whole fleet's totals in a twelfth of a leaf's time. Run it under each source's PYTHONPATH.
 """
 
 import os
