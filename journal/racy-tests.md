@@ -54,13 +54,14 @@ priority that spins for 0.05 to 0.6 s about every 2 s.
 
 ## The second hunt
 
-Three of four whole runs had each failed one test. Again no failure was the product's.
+Three of four whole runs had each failed one test. No failure below was traced to the product.
 
 | Failure | Cause | How it was shown | Now |
 |---|---|---|---|
 | A storm "calls (13, 118) interim, but no increment came before it" | The check was a day older than three more kinds of interim save. Step 119 was scored, and ranks save before a held-out pass that may take over 5 s. | With `--with long_evaluations --round leave_in_a_long_evaluation`, the same storm gave that line for step 34. | `tests/promises/interim.py` asks the record for one of the three causes, and refuses the flag on a save that the user set. The protocol's page had lost those causes, and has them again. |
 | A slow link "failed" in `test_peers.py` | The relay read 400 bytes every 2 ms, so the sender's window was closed for over a second. TCP's own time-out is 1.4 s there, and the kernel doesn't count in ticks. | With 4 or 10 ms between packets it always failed, with "Connection timed out". | That relay queues what it is sent, as a slow link does. It passes with 10 ms. |
 | "`status` didn't name client 13, which misreads" | The storm saw a term of 32 s, and then started a command to read the page. Under load a host took up to 37 s to start. The log had 3 s between two terms, and no other moment fits. | From the log that the test left. Its record was lost. | The storm reads the page again, unless the same term is still on afterwards. |
+| In the feed's storm, a host "ended with -9", and no fault was noted | Probably another test's. At its end, a test killed the session of each launcher, long dead ones too. With 32,768 ids, an id came round in about 160 s. Nothing in the product or the storm kills a launcher unnoted. | Not shown for that failure: five repeats passed. `test_sessions.py` shows that `session` took another's processes. | `session` ignores an id that now belongs to a process which isn't this one's child. |
 | The guide's test counts two hosts | One could finish the three steps alone. | By reading. | `--min-hosts 2` |
 | Storm 60 gave up at its moment `pair` | An owner that adds wrongly bars itself, as documented, so two machines don't end undecided. | The repeat met that case, and broke no promise. | The round allows that outcome, only in a fleet and only for wrong adding. |
 | Storm 63 found no local file to damage | The round looked once. In three looks, the hosts had 13, 11 and 3 such files. | Not reproduced. | The round looks again after the next loss, and gives up if it never finds one. |
@@ -71,3 +72,4 @@ already allows for. And I took storm 63's hosts for ones that had drawn no disk,
 The new check of a save before a held-out pass can't see the ranks' stopwatch. It asks only that the next step is scored, and that the generation is over 5 s old.
 
 The hunts ran 8 or 9 workers on 6 cores, at times beside compilers and storms. The first had `tests/fleet`, `tests/promises` and `test_peers.py`, and met the second and third failures above.
+The second had 199 process tests of the fleet, of inference across hosts and of kept state, and all passed. The third had the storms and the newest tests, and met the fourth failure. Each ran once.

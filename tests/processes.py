@@ -31,6 +31,12 @@ def alive(pid):
     return stat is not None and stat[1] not in "ZX"
 
 
+def is_anothers(pid):
+    """Whether that id is in use, but not for a child. Ids come round every few minutes."""
+    stat = _stat(pid)
+    return stat is not None and stat[2] != os.getpid()
+
+
 def is_asleep(pid):
     """Whether its main thread waits in a system call that a signal would interrupt."""
     return _stat(pid)[1] == "S"

@@ -13,7 +13,7 @@ from samebits.reference.trainer import Reference
 from samebits.store import open_store
 from samebits.store.log.entries import Generation, Steps
 from samebits.store.log.run_log import RunLog
-from tests.processes import alive, descendants, wait_for
+from tests.processes import alive, descendants, is_anothers, wait_for
 
 CONFIG = Path(__file__).with_name("job.toml")
 ROOT = Path(__file__).parents[2]
@@ -166,6 +166,8 @@ class Run:
 
 def session(leader):
     """The living processes that a launcher started, even if their parents have died."""
+    if leader != os.getsid(0) and is_anothers(leader):
+        return []  # The launcher has ended, and its id may be that of another test's.
     found = []
     for pid in map(int, filter(str.isdigit, os.listdir("/proc"))):
         with suppress(ProcessLookupError):
