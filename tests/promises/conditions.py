@@ -21,7 +21,8 @@ ALL_UPDATES_SECONDS = 16.0  # of a step, on one host
 SLOW_OWNER = 3  # times as slow
 TERMS_A_LEAF = 25
 WITH_A_SUM, OVERTAKEN, OVERTAKEN_SECONDS = 0.8, 0.05, 2.0
-SPOILT = 0.1  # of early differences
+SPOILT = 0.1  # of differences
+LATE, LATE_SECONDS = 0.02, 5.0  # of differences and of leaves
 POISON, RECYCLED_BYTES = 0x4B, 64 << 20
 SHARD_SECONDS, BACKUP_SECONDS = 0.2, 1.5
 EVALUATION_SECONDS, UPDATE_SECONDS = 18.0, 1.0
@@ -209,6 +210,55 @@ def spoilt_differences(config):
 
     last, WorkingCopies.keep = {}, keep
     _count_calls(WorkingCopies, "keep", "early differences", config)
+
+
+def stragglers(config):
+    """Some leaves are so late that they get backups, and some differences that others relay them.
+
+    Half of the early differences never come, and some of the fetched ones have a flipped bit.
+    """
+    from samebits.fleet.compute.stream import Stream
+    from samebits.fleet.host.early_differences import EarlyDifferences
+    from samebits.fleet.host.fetches import Fetches
+    from samebits.fleet.host.process import HostProcess
+    from samebits.fleet.table.leaves import Leaves
+
+    def begin_leaf(stream, order, *more, real=Stream.begin_leaf):
+        time.sleep(LATE_SECONDS * (not order.earlier and random.random() < LATE))
+        real(stream, order, *more)
+
+    def can_take(table, host, leaves, leaf, now, real=Leaves._can_take):
+        if (can := real(table, host, leaves, leaf, now)) and leaves.seconds_left(leaf, 0, now):
+            _note_reached("backups by progress", config)
+        return can
+
+    def give_weights(host, asker, request, reply, is_last, real=HostProcess._give_weights):
+        def reply_badly(answer, buffers):
+            if getattr(answer, "since", None) is None:
+                return reply(answer, buffers)
+            payload = bytearray(b"".join(buffers))
+            if payload and random.random() < LATE:
+                payload[random.randrange(len(payload))] ^= 1 << random.randrange(8)
+                _note_reached("spoilt answers", config)
+            seconds = LATE_SECONDS * (random.random() < LATE / 4)
+            return host._loop.later(seconds, lambda: reply(answer, [payload]))
+
+        return real(host, asker, request, reply_badly, is_last)
+
+    def send(*arguments, real=EarlyDifferences._send):
+        if random.random() < 0.5:
+            real(*arguments)
+
+    def relay(fetches, request, is_answered, take, real=Fetches._relay):
+        def take_it(*answer):
+            if not is_answered():
+                _note_reached("relayed differences", config)
+            take(*answer)
+
+        real(fetches, request, is_answered, take_it)
+
+    Stream.begin_leaf, Leaves._can_take, Fetches._relay = begin_leaf, can_take, relay
+    HostProcess._give_weights, EarlyDifferences._send = give_weights, send
 
 
 def wrong_clocks(_):
