@@ -12,7 +12,7 @@ def has_a_cause(history, entry):
     save, before = entry["checkpoint"], history.entries[: entry["index"]]
     start = [each for each in before if each["type"] == "generation"][-1]
     periods = [history.job["keep_every"]]
-    if not history.logged("amended"):
+    if not any("checkpoint.every" in fault["change"] for fault in history.faults("amend")):
         periods.append(start.get("settings", {}).get("checkpoint.every"))
     if any(period and save["step"] % period == 0 for period in periods):
         return False  # The user asked for it.

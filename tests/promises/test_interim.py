@@ -65,3 +65,13 @@ def test_one_may_rescue_the_last_steps_for_a_leaver():
     assert not is_allowed(*interim_at(105), faults=[NOTICE | {"at": 21}])
     assert not is_allowed(*interim_at(105), faults=[NOTICE], exits=[{"client": 0, "at": -1}])
     assert not is_allowed(*interim_at(105), trained(108), faults=[NOTICE])
+
+
+def test_only_an_amendment_of_the_period_excuses_a_save_at_its_multiple():
+    entries = {"type": "amended"}, *interim_at(160, **{"checkpoint.every": 20})
+
+    def is_allowed_after(change):
+        return is_allowed(*entries, config=SCORED, faults=[{"name": "amend", "change": change}])
+
+    assert is_allowed_after({"checkpoint.every": 11})
+    assert not is_allowed_after({"optimizer.lr": 0.1})
