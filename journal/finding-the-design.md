@@ -50,3 +50,17 @@ These were left, because others held the files or the change was too wide for th
   fields one by one, and builds it again.
 - `ShardedOptimizer.__init__` allocates, aliases and indexes in one 40-line body, and `update(bucket, None)` doesn't update.
 - `_pooling_pays` has a cost formula in `lines`, `down` and `over`, with no derivation.
+
+## A second reading, before release 0.7.0
+
+Another language model, which had read none of the project, looked for five things from the README alone. Hops are counted as above, but with the wrong turns.
+
+| What happens | Where | Hops | Wrong turns |
+|---|---|--:|---|
+| A lost host's shards get new owners on the fleet's step. | `Owners.replace_the_gone` in `fleet/table/owners.py` | 3, and a folder's listing | The architecture led to `changes.py`, which only changes the members. |
+| A checkpoint is committed. | `commit_protocol` in `store/checkpoints/commit.py`, through `RunLog.append` | 1 | none |
+| A saturated integer sum is redone. | `next_try` in `optim/quanta.py` | 2, and two searches | Neither the README nor the architecture mentioned a second try. `quanta.py` was a guess, and its callers took a search. |
+| A replay compares a digest. | `compare_steps` in `audit/recomputing.py` | 2 | The README led to `replay.py`, which compares nothing. |
+| `score` spreads its rows over hosts. | `spread` in `inference/spreading.py` | 3, and a folder's listing | The guide names no source, and the architecture only the folder. |
+
+The architecture now names all five functions, each with a link to its file. No fresh reader has tried that version.
