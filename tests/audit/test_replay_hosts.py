@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from functools import partial
 
 import pytest
 
@@ -180,3 +181,18 @@ def test_a_scratch_store_is_never_a_run_or_inside_this_one(run, tmp_path):
 def test_options_that_make_no_sense_are_refused(run, options, words):
     with pytest.raises(Refused, match=words):
         samebits.replay(run, **options)
+
+
+@pytest.mark.slow
+def test_a_scratch_store_never_answers_for_other_steps_or_kernels(run, config, tmp_path):
+    replay = partial(samebits.replay, run, 9, 10, scratch=tmp_path / "scratch", **ALONE)
+    earlier = partial(samebits.replay, run, 7, 8, scratch=tmp_path / "earlier", **ALONE)
+    assert replay().result == earlier().result == "equal"
+    with pytest.raises(Refused, match="with isa=None and not numpy"):
+        replay(overrides={"layout.isa": "numpy"})
+    samebits.rewind(run, 8)
+    samebits.amend(run, {"optimizer.lr": 0.5})
+    samebits.train(config, run=run, until=10, ranks=1)
+    with pytest.raises(Refused, match="has another step 9 than when"):
+        replay()
+    assert earlier().result == "equal"

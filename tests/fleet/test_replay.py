@@ -5,7 +5,12 @@ import signal
 import sys
 
 import pytest
+from msgspec.structs import replace
 
+from samebits.store import open_store
+from samebits.store.checkpoints.manifests import manifest_name, read_manifest
+from samebits.store.checkpoints.shards import Draft, read_shard
+from samebits.store.hashed import BY_CHECKSUM_FORMAT, encode_hashed
 from samebits.store.log.entries import Generation, Saved
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import rewrite, with_step
@@ -80,3 +85,39 @@ def test_a_fleet_finds_a_forged_step_on_its_way_round_a_damaged_increment(run, a
         output = host.ends_with(4)
         assert "Starting from an earlier state" in output and "and 1.0 in the log" in output
         assert "step 4  " in output and "on the fleet's step" in output
+
+
+def forge_increment(audited, step):
+    """Changes one of its sums, and mends its checksums, its manifest and the log."""
+    store, old = open_store(audited), RunLog.open(audited).checkpoint(step)
+    manifest = read_manifest(store, old)
+    shard = max(manifest.shards, key=lambda each: each.size)
+    blocks = {block.id: [bytearray(block.size)] for block in shard.blocks}
+    read_shard(store, shard, blocks)
+    largest = max((data for (data,) in blocks.values()), key=len)
+    largest[len(largest) // 2] ^= 1
+    place = shard.step, shard.generation, shard.rank, shard.part
+    forged = Draft(list(blocks.items())).write_by_checksum(store, *place, has_sums=True)
+    shards = tuple(forged if each == shard else each for each in manifest.shards)
+    data, hash = encode_hashed(replace(manifest, shards=shards), BY_CHECKSUM_FORMAT)
+    store.replace(manifest_name(old), data)
+    new = replace(old, manifest=hash)
+    rewrite(
+        audited, lambda x: replace(x, checkpoint=new) if getattr(x, "checkpoint", 0) == old else x
+    )
+
+
+def test_a_forged_increment_is_blamed_on_the_run(run, audited):
+    forge_increment(audited, 4)
+    for host in [replay(run, audited, 5, 5) for _ in range(2)]:
+        output = host.ends_with(0)
+        assert str(audited / "checkpoints") in output and "Starting from an earlier" in output
+        assert "(2 steps recomputed)" in output
+
+
+def test_a_waiting_host_follows_a_new_one_to_an_earlier_state(run, audited):
+    first = replay(run, audited, 5, 5)
+    run.wait(lambda: "Waiting for more hosts" in first.output, "the first host to wait")
+    shutil.rmtree(audited / RunLog.open(audited).checkpoint(4).folder)
+    for host in first, replay(run, audited, 5, 5):
+        assert "(2 steps recomputed)" in host.ends_with(0)

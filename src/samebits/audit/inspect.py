@@ -229,7 +229,8 @@ def inspect(
     loaded, records = tokenizer_for(log, step, tokenizer), list(log.history())
     if meeting:
         request = Request(log.head, log.spec_after(()).hash, step, step, None, None)
-        records = go_back(log, records, agree_on_head(meeting, request, [log.store.url]).head)
+        head = agree_on_head(meeting, request, [log.store.url]).head
+        records = go_back(log, records, head, step)
         forget_passing_checkpoints(log)
     logged = {record.step: record for record in committed(records)}
     stretch = Stretch(log, logged, step, step - 1, log.state.amendments_before(step))

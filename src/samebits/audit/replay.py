@@ -11,6 +11,7 @@ import msgspec
 import samebits
 from samebits import config
 from samebits import job as jobs
+from samebits.arithmetic.machine import ORACLE
 from samebits.audit.activity import condition_of
 from samebits.audit.computers import Computers
 from samebits.audit.given_inputs import brought_inputs, ignore_notice
@@ -102,9 +103,10 @@ def replay(
     if shared:
         _range(log, first, last)  # A mistake must not take up the scratch store.
         condition, _ = condition_of(log, read_lease(log.store), 0.0, time.time())
-        request = Request(log.head, spec, first, last, sample, seed, condition == "down")
+        isa = ORACLE if computers.wishes.isa == ORACLE else None
+        request = Request(log.head, spec, first, last, sample, seed, condition == "down", isa)
         request = agree_on_head(shared, request, _runs_read(log, parents))
-        records = go_back(log, records, request.head)
+        records = go_back(log, records, request.head, last)
         is_down = request.is_down
     first, last = _range(log, first, last)
     stretches = list(stretches_of(log, records, first, last, parents))

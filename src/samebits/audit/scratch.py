@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec import Struct
 
-from samebits import config
+from samebits import __version__, config
 from samebits.audit.inputs import Mismatch
 from samebits.cluster.events import Event, Notice, Saved, Started
 from samebits.cluster.host.launch import Stopped, run_hosts
@@ -21,7 +21,8 @@ from samebits.job import Job
 from samebits.results.record import StepRecord, redo_difference
 from samebits.store import Store, open_store
 from samebits.store.backends.borrowing import BorrowingStore
-from samebits.store.checkpoints.manifests import Manifest, manifest_name
+from samebits.store.checkpoints.contents import CheckpointReader
+from samebits.store.checkpoints.manifests import Manifest, manifest_name, read_manifest
 from samebits.store.checkpoints.shards import FROZEN_FOLDER
 from samebits.store.hashed import decode_hashed
 from samebits.store.log.entries import Checkpoint, Generation
@@ -44,6 +45,8 @@ class Request(Struct, frozen=True):
     sample: int | None
     seed: str | None
     is_down: bool = False  # whether its job had died, and so deletes no checkpoint
+    isa: str | None = None  # only if it replaces the kernels
+    release: str = __version__
 
 
 def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> Request:
@@ -59,7 +62,7 @@ def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> Request
         )
     except (msgspec.DecodeError, UnicodeDecodeError):
         raise Refused(f"{scratch.path(_REQUEST)} isn't a replay's. Use a new --scratch.") from None
-    for name in ("spec", "first", "last", "sample", "seed"):
+    for name in ("spec", "first", "last", "sample", "seed", "isa", "release"):
         if (theirs := getattr(first, name)) != getattr(ours, name):
             raise Refused(
                 f"{scratch.url} is in use for another replay, with {name}={theirs} and not "
@@ -99,6 +102,7 @@ class _StepChecker:
     """
 
     store: Store
+    origin: Checkpoint | None
     tried: _Tries
     settings: config.Settings
     compare: Callable[[StepRecord], None]
@@ -116,9 +120,13 @@ class _StepChecker:
             self.catch_up()  # A host that waits for others may be in a try that they have left.
         elif isinstance(event, Started):
             self.told.clear()
-        if isinstance(event, Started | Notice) and self.on_event and event not in self.told:
+        if isinstance(event, Started | Notice) and event not in self.told:
             self.told.append(event)
-            self.on_event(event)
+            if self.on_event:
+                self.on_event(event)
+        elif isinstance(event, Notice) and self.origin:
+            # This host still waits for others, who will go elsewhere if they can't read this.
+            read_manifest(self.store, self.origin)
 
     def catch_up(self) -> RunLog:
         """Checks the steps that other hosts have logged while this one was away."""
@@ -243,13 +251,15 @@ class Hosts:
         try:
             if start:
                 RunLog(store).start(job.spec.encode(), origin=origin, chain=start[1].chain)
-            self._train(store, job, tried, last, on_step)
+            self._train(store, origin, job, tried, last, on_step)
             if self.on_done:
                 self.on_done(RunLog(store))
         except Damaged as error:
             if start and origin and any(folder in str(error) for folder in borrowed):
                 where = open_store(start[0]).path(origin.folder)
                 raise Damaged(f"The checkpoint {where} is missing or damaged.") from None
+            if start and origin:  # A digest that doesn't match names no file.
+                CheckpointReader(open_store(start[0]), job.spec, origin).check()
             raise SamebitsError(f"The replay's own files are damaged. Delete {url}.") from error
         except Diverged as error:
             raise Diverged(
@@ -260,12 +270,13 @@ class Hosts:
     def _train(
         self,
         store: Store,
+        origin: Checkpoint | None,
         job: Job,
         tried: _Tries,
         last: int,
         on_step: Callable[[StepRecord], None],
     ) -> None:
-        checker = _StepChecker(store, tried, self.settings, on_step, self.on_event)
+        checker = _StepChecker(store, origin, tried, self.settings, on_step, self.on_event)
         try:
             state = checker.catch_up().state
             if (state.saved if self.on_done else state.step) < last:

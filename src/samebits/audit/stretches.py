@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
+from math import inf
 from typing import NamedTuple
 
 from blake3 import blake3
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
-from samebits.results.record import StepRecord
+from samebits.results.record import StepRecord, redo_difference
 from samebits.store.checkpoints.manifests import manifest_name
 from samebits.store.checkpoints.retention import kept_for_good
 from samebits.store.log.entries import Amended, Checkpoint, Parent, RunState, Steps
@@ -96,16 +97,26 @@ def sample_of(stretches: Sequence[Stretch], count: int, seed: str) -> list[Stret
     return [stretch for stretch in stretches if stretch.last in ends]
 
 
-def go_back(log: RunLog, records: list[Record], head: str) -> list[Record]:
-    """Sets `log` to what it was at `head`, and returns its history up to there."""
+def go_back(log: RunLog, records: list[Record], head: str, last: int | None) -> list[Record]:
+    """Sets `log` to what it was at `head`, and returns its history up to there.
+
+    Refused if a step up to `last` has been rewound since, and has come out otherwise.
+    """
     hashes = [record.hash for record in records]
     if head not in hashes:
         raise Refused(
             f"The replay in this scratch store began at head {head}, which is not in the log of "
             f"{log.store.url}. It is of another run, or the log was changed. Use a new --scratch."
         )
+    now = {record.step: record for record in committed(records) if record.step <= (last or inf)}
     records = records[: hashes.index(head) + 1]
     if head != log.head:
+        for then in committed(records):
+            if redo_difference(now.get(then.step, then), then):
+                raise Refused(
+                    f"{log.store.url} has another step {then.step} than when the replay in this "
+                    "scratch store began. Use a new --scratch."
+                )
         log.state, log.head = last_good_state(records), head
     return records
 
