@@ -10,14 +10,13 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 | Then | Now |
 |---|---|
 | exchange, routes | the reduce-scatter, and its plan |
-| copies, parcel, seal, publish | the weight all-gather, a shard, its checksum |
+| copies, parcel (before the fleet's step), seal, publish | the weight all-gather, a shard, its checksum |
 | vote, poll, ballot | the all-reduce of the step's totals |
 | sink, stack | the gradient accumulator |
 | shares, pass | the batch assignment, a micro-batch |
 | column, member | a data-parallel group, a rank of a TP group |
 | gate, receipt | barrier, ack |
 | clerk, books, post, roster | store client, commit tracker, control channel, membership |
-| calm | fault-free |
 
 ## Bugs
 
@@ -29,10 +28,11 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Telling an edit from an upgrade](edit-or-upgrade.md)
 - [Watching what `forward` changes](watching-forward.md)
 - [Leads that nobody has followed](leads.md)
+- Leads that were no bugs, about [the cluster](leads_that_held/cluster.md), [data](leads_that_held/data.md), [memory](leads_that_held/memory.md), [models](leads_that_held/models.md) and [stores](leads_that_held/stores.md)
 - [Deleting guesses](deleting-guesses.md)
 - [The smaller fixes of release 0.4.0, and what its fixes cost](fixes-of-0.4.0.md)
 - [Checking the fixes of 0.7.0](checking-the-fixes-of-0.7.0.md)
-- [Checking inference and replays on several hosts](checking-inference-and-replays-on-hosts.md)
+- [The further notes of release 0.7.0](notes-of-0.7.0.md)
 
 ## Arithmetic and kernels
 
@@ -145,7 +145,6 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The check of replaced fault tests](replaced-fault-tests.md)
 - [Computing during the load](computing-during-the-load.md)
 - [Keeping finished leaves](kept-leaves.md)
-- [What the fleet's step leaves of lockstep](lockstep-caches.md)
 - [The 9B model on real hosts](nine-billion-on-real-hosts.md)
 - [Noticing silence, and stopping in mid-step](noticing-silence.md)
 - [What a change of real hosts costs](changes-of-real-hosts.md)
@@ -157,9 +156,6 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Stages on 64 real hosts](stages-on-64-hosts.md)
 - [An hour of the 2B job on a real spot fleet](an-hour-on-real-hosts.md)
 - [Continuing a published model with the delay](continuing-with-a-delay.md)
-- [The fleet's step on real hosts, and where its time goes](real-2b-fleet.md)
-- [Leading a fleet](fleet-leader.md)
-- [What `plan` and a start say about the fleet's step](planning-a-fleet.md)
 - [Checking 0.5.0 against the earlier releases](checking-0.5.0.md)
 - [Figures that left the page of benchmarks](earlier-benchmarks.md)
 - [Freed buffers, and the room for a load](freed-buffers.md)
@@ -182,18 +178,36 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Two weeks on one machine](two-weeks-on-one-machine.md)
 - [The watchdog counts moves](counting-moves.md)
 - [Encrypting the traffic between hosts](encryption.md)
-- [Requests between the hosts of a fleet](peers.md)
-- [The fleet's messages and its entry in the log](fleet-messages.md)
-- [A fleet's host process: its outbox, its working copies and its reports](fleet-host.md)
-- [A fleet's owner: states that never change, checked totals, and the first base](fleet-owner.md)
-- [What a fleet's host does beside its passes, and what a silent loss costs](fleet-cpu.md)
-- [Streaming a leaf, and fitting 9B on one host](fleet-leaves.md)
-- [Parcels of several leaves](fleet-parcels.md)
-- [A fleet's disks: saved totals, and disks that fail](fleet-disk.md)
-- [A fleet of 256 hosts](fleet-of-256.md)
-- [One whole host of the 9B job within its memory](fleet-memory.md)
 - [A host needs only the run and its data](a-host-needs-only-the-run.md)
 - [Stored verdicts, and juries](stored-verdicts.md)
+
+## The fleet's step
+
+- [The fleet's step on real hosts, and where its time goes](real-2b-fleet.md)
+- [The 9B job on a real fleet](real-9b-fleet.md)
+- [Timing the fleet's step on one machine](fleet-on-one-machine.md)
+- [Leading a fleet](fleet-leader.md)
+- [The fleet's messages and its entry in the log](fleet-messages.md)
+- [Requests between the hosts of a fleet](peers.md)
+- [A fleet's host process: its outbox, its working copies and its reports](fleet-host.md)
+- [A fleet's owner: states that never change, checked totals, and the first base](fleet-owner.md)
+- [Streaming a leaf, and fitting 9B on one host](fleet-leaves.md)
+- [Parcels of several leaves](fleet-parcels.md)
+- [The fleet's step without the delay](fleet-without-the-delay.md)
+- [The calm step on hosts that other tenants slow down](calm-step.md)
+- [What a fleet's host does beside its passes, and what a silent loss costs](fleet-cpu.md)
+- [One whole host of the 9B job within its memory](fleet-memory.md)
+- [A fleet's disks: saved totals, and disks that fail](fleet-disk.md)
+- [A fleet's store: late uploads, dates, changed files and a rebuild's reads](fleet-store.md)
+- [Held-out passes on the fleet's step](fleet-held-out.md)
+- [Spot checks in the fleet's step](fleet-spot-checks.md)
+- [Leavers, and a leader among them](fleet-leavers.md)
+- [What a change of leader costs, and who is left out](fleet-takeovers.md)
+- [What still ended a whole fleet](fleet-restarts.md)
+- [A fleet of 256 hosts](fleet-of-256.md)
+- [What `plan` and a start say about the fleet's step](planning-a-fleet.md)
+- [Checking the fleet's step from the outside](checking-the-fleets-step.md)
+- [What the fleet's step leaves of lockstep](lockstep-caches.md)
 
 ## The store and audits
 
@@ -246,6 +260,8 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [A feed's function runs in the script's own process](where-a-feed-runs.md)
 - [Files as people save them](files-as-people-save-them.md)
 - [One decoder for all of a model's sequences](one-decoder.md)
+- [Running a model across hosts](running-across-hosts.md)
+- [Checking inference and replays on several hosts](checking-inference-and-replays-on-hosts.md)
 - [Shared prefixes, and the time of a token](sampling-speed.md)
 - [A bucket wherever a path works](a-bucket-for-a-path.md)
 - [Who reads a user's dataset class](who-reads-a-class.md)
