@@ -8,6 +8,7 @@ A helper who wrote neither feature used both from the guides. Hosts were process
 |---|---|---|
 | every host prints what one process would | LoRA in bf16, experts in int8, and both; increments of fleets' runs; chats; seeds with top-k, top-p and a stop; a repeated prompt; 200 texts of 0 to 600 characters | equal |
 | hosts may die or come late | a kill in each command, and in a stream of 2,500 tokens with MinIO; five hosts for `--tp 2` | equal, with each token once |
+| a silent host is given up after 60 s | under `generate`, the links cut for 70 s, and a host frozen for 70 s | equal on both hosts |
 | a failing store gives no wrong result | MinIO paused for 8 s, and killed for 4 s, under `score` | equal, and no host ended |
 | other weights, data or settings are refused | another mask, `seq`, `rows`, step, precision, `documents`, seed, stop or top-k; one edited token; another cut of prompt and answer; the same step after a rewind and an amendment | all refused by name |
 | the same line resumes | results, takers and the secret cut short | equal. A request that is cut short is refused |
@@ -30,6 +31,7 @@ A spare leaves after ten minutes even while its group works, which the guide did
 | a forged bit in the chain's base, with all checksums mended | equal, since the state after step 4 still had the log's digest. `verify` names the base |
 | a forged held-out loss | equal. No replay compares those, and the guide now says so |
 | a crashed run in MinIO, with one of three hosts paused | equal on all three |
+| the links between its hosts cut for 60 s | equal |
 | a receipt, given to `report` | accepted |
 | the audited folder's bytes and times, wherever no host or file was taken away | unchanged |
 
@@ -42,4 +44,4 @@ Four things were wrong. Each has a test that failed first.
 
 ## Not tried
 
-Cut links between hosts, real links, hybrids, and tickets that are cut short. Only the features' own tests pause a host of `generate` until its peers give up.
+Real links, hybrids, and tickets that are cut short.
