@@ -188,6 +188,9 @@ class Steering(Fleet):
         self.moments.append(moment := self.moments.pop(0))
         self._spring(moment)
 
+    def _snipe_an_evaluation(self):
+        self._spring("an evaluation")
+
     def _lose_an_update(self):
         """Hosts are struck in updates that others finish, last with damaged local disks."""
         for is_spoiled in False, False, True:

@@ -13,6 +13,7 @@ def lay(folder):
     """
     from samebits.cluster.protocol.fleet.committer import FleetCommitter
     from samebits.cluster.protocol.fleet.monitor import FleetMonitor
+    from samebits.fleet.compute.rank import ComputeRank
     from samebits.fleet.compute.stream import Stream
     from samebits.fleet.host import acquire
     from samebits.fleet.host.files import FileWriter
@@ -45,6 +46,7 @@ def lay(folder):
     # The same moments in the fleet's step, where the last two are the host process's
     before(Stream, "begin_leaf", "step 1", lambda _, order, *more: order.step == 1)
     before(Stream, "begin_leaf", "a pass")
+    before(ComputeRank, "_score", "an evaluation")
     before(Updater, "updated", "an update")
     before(FileWriter, "write_state", "a save")
     before(FileWriter, "write_sums", "an increment")
