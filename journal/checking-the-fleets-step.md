@@ -240,6 +240,70 @@ Smaller things. The first two have been addressed since:
 The new check of authors failed once in its first form, on a joiner that knew a step whose record didn't name it. A new leader logs an unsaved step again and may admit a host first, which the check hadn't allowed for.
 That record wasn't kept, so this cause is inferred. The check now holds a record against the hosts of its own and earlier leaders.
 
+## The fourth check
+
+A fourth helper aimed at six additions, and wrote none of them. Eight shared cores ran three to six storms at once, so these are no timings.
+
+| Promise in protocol.md or layout.md | What checks it |
+|---|---|
+| Without the delay, and with AdamW, the bits and all five invariants are the same | `--no-delay`, with every earlier check |
+| A total has each leaf once, though parcels are lost, cut short or overtaken by a backup | `--with parcels`, and the digests |
+| A slow leaf gets a backup, and the step doesn't change by it | `--with stragglers` |
+| A difference from another host is only a checked cache | the same: half of the early ones never come, and some answers are late or have a flipped bit |
+| A frame may be given up, and a pass whose frame is lost stops | `--with lean_shapes`, with `spoil_totals`, `spoil_disks` and `--scratch` |
+| A scored step is committed only with its scores | the round `snipe_an_evaluation` |
+| Shards move by their work and their owners' speed | only that no bit changes. Nothing counted those moves. |
+
+All but seed 3 had `parcels` and `unhurried`, and held-out passes. "Late" is `stragglers`.
+
+| Seed | Commit | Store | Delay | Job and rounds | Faults | Steps in fleets |
+|--:|---|---|---|---|--:|--:|
+| 103 | 76f2be3b | directory | no | three amendments, spoilt differences, cut links | 18 | 44 |
+| 104 | the same | directory | yes | int8-max; a wrong machine: 4 voids, of 3 wrong steps | 16 | 33 |
+| 105 | the same | directory | no | lean hosts; the leader, a rewind in a rebuild, spoilt totals | 11 | 81 |
+| 106 | 7cede7d5 | directory | no | experts, int8-max, late; notices, the leader, a pause | 11 | 49 |
+| 107 | 6ba344c6 | MinIO | yes | unequal hosts, late; second faults, clouds' notices, an amendment | 16 | 58 |
+| 3 | the same | directory | no | amendments and aimed faults. **It gave up:** see finding 10. | 20 | 207 |
+| | | | | **With frames that use the free disk, from d80dee9a on** | | |
+| 108 | | directory | no | late; a wrong machine: 8 voids, of 2 wrong steps | 37 | 49 |
+| 109 | | directory | yes | int8-max, lean, late; an amendment, the leader | 12 | 29 |
+| 110 | | directory | yes | lean hosts; spoilt totals and disks, half the hosts | 14 | 27 |
+| 111 | | directory | no | lean hosts; the leader, a cut link | 12 | 37 |
+| 112 | | directory | no | lean, late; two amendments, a rewind | 16 | 12 |
+| 3 | | directory | no | as above, with the mended trap | 44 | 200 |
+| 113 | | directory | no | int8-max, late; three faults in held-out passes, an amendment | 7 | 12 |
+| 114 | | directory | yes | lean, late; three faults in held-out passes, the leader | 7 | 18 |
+| 115 | | directory | yes | lean hosts, edited to have disks of 0.1 to 2 MB; losses in turn, spoilt disks | 14 | 24 |
+| 116 | | directory | yes | lean hosts; full, failing and read-only disks | 34 | 24 |
+| 117 | | ext4 | no | int8-max, late; a power cut, a leader asleep in a commit, all but one, racks | 14 | 27 |
+| 118 | | MinIO | no | spoilt differences; faults in a held-out pass, a rebuild and a takeover, a rewind | 11 | 35 |
+
+That is 18 storms, 314 faults and 966 steps. No step or held-out loss differed from the reference, except a wrong machine's, and those were voided.
+Ranks began the last leaf of a parcel of several 4,333 times, and ended one early 25 times. There were 290 backups of a leaf with known progress, 52 relayed differences and 348 spoilt answers.
+
+### Findings
+
+All three are the check's. None was the product's.
+
+10. **No storm had ever struck a host in a fleet's held-out pass.** The trap lay only in lockstep's code, so a round that drew that moment waited in vain. Fixed, and eight such faults broke no promise.
+11. **The author's seed 3 ran out of time.** Its amendment began some 70 steps ahead, and the storm waits 120 s for that, whatever a step takes. Here those steps took 82 s, with no stall.
+    The limit is unchanged, so such a storm needs free cores or `unhurried`, which plans a tenth as far ahead.
+12. **The author's seed 2 was rightly called empty.** Lean hosts without the delay send no early differences, by design. `stragglers` spoils the fetched ones too, and seed 112 had it on such hosts.
+
+A wrong guess: seed 105's steps went from 1 s to 5 s just as a lean host joined. That was the end of the job's ramp, at step 25. `late` and `experts` have few parcels before it, and `spot` has no ramp.
+
+### Changed tests
+
+| Change | As strict as before? |
+|---|---|
+| 89a23a75, causes of an interim save | Looser by three documented causes. But after any amendment it also excused a save at a multiple of `checkpoint.every`. Now only an amendment of that key does. |
+| 801f6910 and 826b2584, the pair, the local file and the term | Yes. A barred sound host still fails, finding no file is now a time-out, and a page is read again only if the term has changed. |
+| 5fe8f0e1, the guide's two hosts | Yes. No assertion changed. |
+| 4ba55f1a, the slow link's relay | Yes. It fails if a receiver acknowledges no bytes, and if only whole messages count as heard. |
+| 636f52e8, the simulator's saves | Yes. It is the same write, with a fixed number of slots. |
+| e15addcb, joiners without state | Yes. The mechanism is gone. |
+| 5343f23e, `session` | Yes. Launchers are the test's own children, and the kernel reuses no id while its session has a process. So none that is left can be missed. |
+
 ## Not tried
 
 - A kill by a cgroup's limit. The only cgroup to put a child in was the test machine's own supervisor's, and was left alone. `limit_memory` makes allocations fail instead, and other rounds kill single processes.
