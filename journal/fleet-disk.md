@@ -132,8 +132,16 @@ So the room is what pays, and the warnings alone gain nothing. I didn't run the 
 Seven idle hosts waited 170 s for a commit, though the older step had no leaf left (M). Such a host is ready for one step only, and it stayed with the older. Now each table names the step whose leaves would go out next, and the host moves there.
 The differences' share had also counted totals, which are never files, and had a cap of 4 GB. It is now all that states can never need: 5.4 GB for a host with 278M values (W).
 
+### Two ways past the limit
+
+An independent check found both, in tests with made-up frames.
+
+- A file goes only with its last frame, but the sure share counted only the waiting frames' own bytes. With one frame in ten for a silent owner, a share of 2,000 bytes held 8,000 (M), just when heirs' states need the disk. Whole files count now. Waiting frames get files of their own, so that passes don't stall sooner for it.
+- Differences could take all that states leave, while frames kept their sure share of the same room. Now differences get more than 4 GB only where no waiting frame is, and the sure share shrinks by as much.
+
 ## What remains
 
+- A delivered frame that an heir has asked for keeps its file until it has arrived, outside the sure share.
 - These hosts had memory to fall back on. A 9B host among 64 has none, so a disk that fills or fails later costs that host.
 - A state's file is closed on the host process's loop, which a slow disk holds up.
 - No whole 9B host has run with the disk shared in this way. A state that finds the disk full of frames waits a second for them to go, and then takes memory.

@@ -7,7 +7,7 @@ import _thread
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future, wait
 from functools import partial
 from typing import Any, TypeVar
@@ -40,6 +40,11 @@ class Spooled:
 
     def read(self) -> Bytes:
         return self._read(self.hash)
+
+
+def room_held_by(spooled: Iterable[Spooled]) -> int:
+    """With all else that is in their files."""
+    return sum(room.nbytes for room in {each._room for each in spooled})
 
 
 class _Budget:
@@ -83,7 +88,7 @@ class Spool:
 
     def __init__(self, memory_bytes: int, disk_bytes: int) -> None:
         self._memory, self._disk = _Budget(memory_bytes), _Budget(disk_bytes)
-        self._segment: _Segment | None = None
+        self._segments: dict[bool, _Segment] = {}  # that have room, by `is_apart`
         self._writing = threading.Lock()
         self._rests_until = self._behind = 0.0
         self._overdue: Future[Any] | None = None
@@ -101,31 +106,35 @@ class Spool:
         """What is on the disk stays until its keepers let go of it."""
         self._disk.limit = nbytes
         if self.room_on_disk < 0:
-            self._segment = None
+            self._segments.clear()
 
-    def put(self, data: Bytes) -> Spooled | None:
-        """None if there is no room. Memory keeps `data` itself, so nothing may change it."""
+    def put(self, data: Bytes, is_apart: bool = False) -> Spooled | None:
+        """None if there is no room. Memory keeps `data` itself, so nothing may change it.
+
+        What `is_apart` shares no file with the rest, so that neither keeps the other's room.
+        """
         if (room := _Room(self._memory)).grow(len(data)):
             return Spooled(partial(_checked, data), data, room)
         with self._writing:
             if time.monotonic() < self._rests_until:
                 return None
             try:
-                return self._write(data)
+                return self._write(data, is_apart)
             except OSError:
                 self._rest(REST_SECONDS)
                 return None
 
-    def _write(self, data: Bytes) -> Spooled | None:
-        segment, self._segment = self._segment or _Segment(self._disk), None
+    def _write(self, data: Bytes, is_apart: bool) -> Spooled | None:
+        segment = self._segments.pop(is_apart, None) or _Segment(self._disk)
         if not segment.grow(len(data)):
+            self._segments.clear()
             return None
         place = self._in_time(partial(_append, segment.file, data), len(data))
         if place is None:
             self._rest(REST_SECONDS)
             return None
         if segment.nbytes < min(SEGMENT_BYTES, self._disk.limit // 8):
-            self._segment = segment
+            self._segments[is_apart] = segment
         return Spooled(partial(self._read, segment, place), data, segment)
 
     def _read(self, segment: _Segment, place: range, hash: bytes) -> Bytes:
@@ -150,7 +159,7 @@ class Spool:
         return future.result()
 
     def _rest(self, seconds: float) -> None:
-        self._segment = None
+        self._segments.clear()
         self._rests_until = max(self._rests_until, time.monotonic() + seconds)
 
 

@@ -13,7 +13,7 @@ DISK = DIFFERENCES + 3 * STATE
 
 
 class User(SimpleNamespace):
-    on_disk = 0
+    on_disk = held_on_disk = 0
 
     def limit_disk(self, nbytes, sure=None):
         self.limit, self.sure = nbytes, sure
@@ -30,7 +30,9 @@ class Host:
 def test_states_take_the_disk_from_frames_first_and_then_from_differences():
     def left(*arguments, **keywords):
         host = Host(*arguments, **keywords)
-        return host.differences.limit - host.frames.sure, host.frames.sure
+        host.frames.held_on_disk = host.frames.sure
+        host.loop.run(1.5 * LOOK_SECONDS)
+        return host.differences.limit, host.frames.sure
 
     assert left(Ownership("other", Serial())) == (DIFFERENCES, 3 * STATE)
     assert left(MINE, owner_bytes=4 * STATE) == (DIFFERENCES, 3 * STATE)
@@ -50,3 +52,12 @@ def test_delivered_frames_have_what_is_free_at_the_moment():
     host.differences.on_disk = DIFFERENCES
     host.loop.run(1.5 * LOOK_SECONDS)
     assert host.frames.limit == host.frames.sure
+
+
+def test_differences_beyond_their_usual_share_take_it_from_the_frames():
+    host = Host(Ownership("other", Serial()))
+    assert host.differences.limit == DISK
+    for differences in DIFFERENCES + STATE, DISK:
+        host.differences.on_disk = differences
+        host.loop.run(1.5 * LOOK_SECONDS)
+        assert host.frames.limit == host.frames.sure == DISK - differences

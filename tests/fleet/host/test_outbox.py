@@ -227,6 +227,32 @@ def test_frames_that_no_owner_has_take_only_the_room_that_is_sure_to_stay_free()
         assert scene.outbox.is_full == is_full
 
 
+def test_frames_for_a_silent_owner_take_only_their_sure_room_with_all_their_files():
+    """The others go to the disk before their owner has them, and so share those files."""
+    scene, sure = Scene(frames_in_memory=0), 20 * SIZE
+    scene.outbox.limit_disk(80 * SIZE, sure)
+    for leaf in range(8):
+        scene.leaf(leaf, shards=(1,))
+        scene.requests.take()
+        scene.leaf(leaf, shards=(0,) * 9)
+        scene.answer()
+    scene.outbox.limit_disk(sure, sure)
+    assert scene.outbox._spool.on_disk == sure
+
+
+def test_frames_for_a_silent_owner_share_no_file_with_delivered_ones():
+    scene = Scene(frames_in_memory=16)
+    scene.outbox.limit_disk(160 * SIZE, sure=40 * SIZE)
+    for leaf in range(100):
+        scene.leaf(leaf, shards=(int(leaf % 50 < 10),))
+        for sent in scene.requests.take():
+            if sent.host == "a":
+                sent.then(Done(), b"")
+        assert not scene.outbox.is_full
+    scene.outbox.limit_disk(0, sure=0)
+    assert scene.outbox._spool.on_disk < 20 * SIZE
+
+
 def test_an_heir_that_is_not_ready_is_asked_ever_less_often():
     scene, asked = Scene(), 0
     scene.leaf(1)

@@ -38,7 +38,7 @@ class DiskShares:
         self._memory, self._differences, self._outbox = memory, differences, outbox
         self._usual_differences = DIFFERENCES * spec.train.delay  # between two open steps
         self._sizes = [(x.size, 4 * optimizer.slots(spec, x.info)) for x in shards_of(spec)]
-        self._sure = 0  # for frames, whatever else comes
+        self._left = 0  # by states, however many come
         if shape.disk_bytes:
             self._keep_looking()
 
@@ -48,9 +48,7 @@ class DiskShares:
         owned = [sizes for sizes, owner in pairs if self._me in (owner.host, owner.donor)]
         states = sum(values * ((2 + is_saving) * state + WEIGHTS) for values, state in owned)
         in_memory = max(self._shape.owner_bytes - TOTALS * sum(values for values, _ in owned), 0)
-        left = max(self._shape.disk_bytes - max(states - in_memory, 0), 0)
-        self._differences.limit_disk(left if self._usual_differences else 0)
-        self._sure = max(left - self._usual_differences, 0)
+        self._left = max(self._shape.disk_bytes - max(states - in_memory, 0), 0)
         self._look()
 
     def _keep_looking(self) -> None:
@@ -58,6 +56,11 @@ class DiskShares:
         self._loop.later(LOOK_SECONDS, self._keep_looking)
 
     def _look(self) -> None:
-        taken = self._memory.on_disk + self._differences.on_disk
+        """Differences get more than their usual share only while no frame holds it."""
+        left, usual, differences = self._left, self._usual_differences, self._differences.on_disk
+        most = max(left - self._outbox.held_on_disk, min(left, usual))
+        self._differences.limit_disk(most if usual else 0)
+        sure = max(left - max(usual, differences), 0)
+        taken = self._memory.on_disk + differences
         free = int((1 - SLACK) * self._shape.disk_bytes) - taken
-        self._outbox.limit_disk(max(free, self._sure), self._sure)
+        self._outbox.limit_disk(max(free, sure), sure)

@@ -16,7 +16,7 @@ from samebits.fleet.host.threads import Threads
 from samebits.fleet.messages import Ownership, Serial, TryId
 from samebits.fleet.transfers import Answer, Deliver, Done, Frame, GivingUp, Lacking, Offer
 from samebits.system.loop import Callback, Loop
-from samebits.system.spool import Bytes, Lost, Spool, Spooled
+from samebits.system.spool import Bytes, Lost, Spool, Spooled, room_held_by
 
 WRITE_AGAIN_SECONDS = 0.1  # after the disk has refused
 # With so much of its memory left, frames go to the disk. With half as much, delivered ones go.
@@ -75,7 +75,7 @@ class Outbox:
         # Those in memory, by whether they are delivered and then by step, the oldest first.
         self._in_memory: dict[tuple[bool, int], dict[Kept, None]] = defaultdict(dict)
         self._delivered_on_disk: dict[Kept, None] = {}  # the oldest first
-        self._waiting_on_disk: dict[Kept, int] = {}  # the others there, with their bytes
+        self._waiting_on_disk: dict[Kept, Spooled] = {}  # the others there
         self._unwarned: dict[Kept, None] = {}  # the delivered ones, the oldest first
         self._unwarned_bytes = 0
         self._disk_bytes = self._sure_bytes = spool.room_on_disk
@@ -95,6 +95,11 @@ class Outbox:
     @property
     def is_full(self) -> bool:
         return self._bytes > self._memory_bytes
+
+    @property
+    def held_on_disk(self) -> int:
+        """The bytes that can't give way, since their files have frames that no owner has."""
+        return room_held_by(self._waiting_on_disk.values())
 
     def follow(self, owners: Sequence[Ownership]) -> None:
         before, self._owners = self._owners, owners
@@ -280,13 +285,10 @@ class Outbox:
             batch.append(kept)
             if (nbytes := nbytes + len(kept.payload or b"")) > _WRITE_BYTES:
                 break
-        if batch and (batch[0].delivered or self._may_wait_on_disk(nbytes)):
+        if batch and (batch[0].delivered or self.held_on_disk + nbytes <= self._sure_bytes):
             self._clear_the_disk(nbytes)
             self._is_writing = True
             self._disk.run(partial(self._write, batch), partial(self._on_written, batch))
-
-    def _may_wait_on_disk(self, nbytes: int) -> bool:
-        return sum(self._waiting_on_disk.values()) + nbytes <= self._sure_bytes
 
     def _next_to_leave(self, delivered: bool) -> dict[Kept, None]:
         keys = [key for key in self._in_memory if key[0] == delivered]
@@ -295,11 +297,11 @@ class Outbox:
     def _write(self, batch: list[Kept]) -> list[Spooled | None]:
         """On the disk's thread. What has changed in memory must not get a new hash."""
 
-        def put(frame: Frame, payload: Bytes | None) -> Spooled | None:
-            spooled = None if payload is None else self._spool.put(payload)
-            return spooled if spooled and spooled.hash == frame.checksum else None
+        def put(kept: Kept, payload: Bytes | None) -> Spooled | None:
+            spooled = None if payload is None else self._spool.put(payload, not kept.delivered)
+            return spooled if spooled and spooled.hash == kept.frame.checksum else None
 
-        return [put(kept.frame, kept.payload) for kept in batch]
+        return [put(kept, kept.payload) for kept in batch]
 
     def _on_written(self, batch: list[Kept], written: list[Spooled | None]) -> None:
         for kept, spooled in zip(batch, written, strict=True):
@@ -309,7 +311,7 @@ class Outbox:
                 if kept.delivered:
                     self._delivered_on_disk[kept] = None
                 else:
-                    self._waiting_on_disk[kept] = spooled.nbytes
+                    self._waiting_on_disk[kept] = spooled
         self._loop.later(0 if all(written) else WRITE_AGAIN_SECONDS, self._write_on)
 
     def _write_on(self) -> None:
