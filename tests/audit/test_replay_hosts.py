@@ -154,7 +154,8 @@ def test_a_bucket_is_only_read(config, s3_url, minio):
     assert samebits.replay(s3_url, 9, ranks=2, hosts=2).ok
     assert samebits.replay(s3_url, 6, 8, scratch=scratch, **ALONE).ok
     assert untouched(stored) == before
-    assert RunLog.open(f"{scratch}/steps-5-to-8").state.saved < 8
+    state = RunLog.open(f"{scratch}/steps-5-to-8").state
+    assert (state.step, state.saved) == (8, 4)  # which is the checkpoint that it began from
 
 
 @pytest.mark.slow
