@@ -16,6 +16,7 @@ def test_an_idle_host_moves_on_to_the_later_step_while_a_commit_is_held_up(run):
     run.shape(copies=1, spool_bytes=0, disk_bytes=0)
     run.trap("note steps").touch()
     run.begin(2)
+    run.wait(lambda: run.state.saved, "the first commit")  # Step 2 waits for that, for its quanta.
     run.arm("manifest of sums")
     run.caught("manifest of sums")
     later = run.state.saved + 2
@@ -29,6 +30,7 @@ def test_hosts_that_have_moved_on_go_back_for_a_lost_hosts_leaves(run):
     run.shape(copies=1, spool_bytes=0, disk_bytes=0)
     run.trap("note steps").touch()
     hosts = run.begin(3)
+    run.wait(lambda: run.state.saved, "the first commit")  # Step 2 waits for that, for its quanta.
     run.arm("manifest of sums")
     run.caught("manifest of sums")
     later = run.trap(f"began step.{run.state.saved + 2}")
