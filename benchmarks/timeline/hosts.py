@@ -25,13 +25,17 @@ class Leaf(NamedTuple):
 
 @dataclass
 class Host:
-    """One life of a machine. `moments` has the times of each kind and step, in their order."""
+    """One life of a machine. `moments` has the times of each kind and step, in their order.
+
+    A leaf is `dropped` if an heir lacked frames of it that this host had given up.
+    """
 
     machine: str
     life: Life
     moments: dict[tuple[str, int], list[float]] = field(default_factory=lambda: defaultdict(list))
     claims: list[tuple[float, int, int]] = field(default_factory=list)  # time, step and leaf
     leaves: list[Leaf] = field(default_factory=list)
+    dropped: set[tuple[int, int]] = field(default_factory=set)  # step and leaf
     samples: list[Event] = field(default_factory=list)
     threads: list[Event] = field(default_factory=list)
 
@@ -45,6 +49,8 @@ class Host:
                 self.moments[what, step].append(time)
                 if what == "claimed":
                     self.claims.append((time, step, event["leaf"]))
+                elif what == "dropped":
+                    self.dropped.add((step, event["leaf"]))
                 elif what == "computed":
                     ended = time - event.get("ago", 0)
                     leaf = Leaf(step, event["leaf"], ended - event["seconds"], ended)

@@ -30,7 +30,7 @@ class Timeline:
         self._last_claims: dict[int, float] = {}
         self._first_claims: dict[tuple[int, int], float] = {}
         for host in hosts:
-            for leaf in host.leaves:
+            for leaf in (x for x in host.leaves if x[:2] not in host.dropped):
                 self._results[leaf.step, leaf.number].append(leaf)
         for time, step, leaf in sorted(claim for host in hosts for claim in host.claims):
             if self._first_claims.setdefault((step, leaf), time) == time:
@@ -93,8 +93,12 @@ class Timeline:
     def _activity(self, host: Host, step: int, now: float) -> str:
         """`step` is the older of the two that are open."""
         if leaf := next((x for x in host.leaves if x.began <= now < x.ended), None):
+            if leaf[:2] in host.dropped:
+                return "passes whose frames were lost"
             is_first = leaf is min(self._results[leaf.step, leaf.number], key=lambda x: x.ended)
             return "passes" if is_first else "passes done twice"
+        if _is_in_unfinished_leaf(host, now):
+            return "passes cut short"
         if not host.leaves or now < host.leaves[0].began:
             return "starting"
         if now > host.leaves[-1].ended and host.life.taken < math.inf:
@@ -120,6 +124,13 @@ class Timeline:
 
 def _has_claim(host: Host, leaf: Leaf, now: float) -> bool:
     return any(time <= now and (at, number) == leaf[:2] for time, at, number in host.claims)
+
+
+def _is_in_unfinished_leaf(host: Host, now: float) -> bool:
+    """The host was taken away, or the run ended."""
+    finished = {leaf[:2] for leaf in host.leaves}
+    is_claimed = any(time <= now and (at, x) not in finished for time, at, x in host.claims)
+    return is_claimed and all(leaf.ended <= now for leaf in host.leaves)
 
 
 def _shares(counts: Counter[str]) -> str:
