@@ -7,6 +7,7 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from samebits.cluster.host.state_exchange import StateExchange
 from samebits.config import Optimizer, Train
@@ -28,7 +29,9 @@ from tests.training.harness import (
     job_of,
     layout_of,
     llama,
+    on_workers,
     reference,
+    sharded,
     staged,
     take_steps,
 )
@@ -146,6 +149,26 @@ def test_a_joiner_without_a_seat_gets_weights_and_no_state(tmp_path, recipe):
     after = layout_of([2, 2, 2], tp=2, micro_batch=1, seats=(0, 2, NO_SEAT))
     counts = resized(wide_job(recipe), tmp_path, TWO, after, [0, 1, None])
     assert counts.weights_sent and not counts.state_moved and not counts.blocks_read
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("stages", [None, [[0, 1], [2]]], ids=["one stage", "two stages"])
+@pytest.mark.parametrize("recipe", ["integer", "delayed and partly frozen"])
+def test_a_full_save_is_whole_although_a_leaver_owns_nothing(tmp_path, recipe, stages):
+    """With saved sums a handover takes a step, at which a full save may be due."""
+    job = wide_job(recipe)
+    layout = staged(job, [1] * 3, stages) if stages else THREE
+    layout = replace(layout, seats=(NO_SEAT, 0, 1))
+
+    def save(worker):
+        result = take_steps(worker, range(1, 3))
+        return result, worker.snapshot().write(open_store(tmp_path), 2, 1)
+
+    results, shards = zip(*on_workers(job, layout, save), strict=True)
+    assert not any(blocks for _, blocks in results[: layout.ranks[0]])
+    checkpoint = commit(job, tmp_path, 2, gather(results).steps[-1][-1], shards)
+    found, expected = sharded(job, TWO, range(3, 5), checkpoint=checkpoint), reference(job, 4)
+    assert found.steps == expected.steps[2:] and found.blocks == expected.blocks
 
 
 def tear_host_1(memories):
