@@ -32,6 +32,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Deleting guesses](deleting-guesses.md)
 - [The smaller fixes of release 0.4.0, and what its fixes cost](fixes-of-0.4.0.md)
 - [Checking the fixes of 0.7.0](checking-the-fixes-of-0.7.0.md)
+- [The stored bug scripts on 0.7.0](stored-scripts-on-0.7.0.md)
 - [The further notes of release 0.7.0](notes-of-0.7.0.md)
 
 ## Arithmetic and kernels
