@@ -24,7 +24,8 @@ from msgspec.structs import replace
 import samebits
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.hashed import encode_hashed
-from samebits.store.log.entries import Entry, Generation, Host, Retired, Saved, Steps
+from samebits.store.log.entries import Entry, Generation, Retired, Saved, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.records import Record, entry_name
 from samebits.store.log.rules import fold
 from samebits.store.log.run_log import STATE_EVERY, RunLog

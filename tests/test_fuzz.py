@@ -30,7 +30,8 @@ from samebits.audit.page import render
 from samebits.history.rewind import skip_damaged
 from samebits.spec import Spec, differences
 from samebits.store.checkpoints.contents import CheckpointReader
-from samebits.store.log.entries import Checkpoint, Entry, Illegal, RunState
+from samebits.store.log.entries import Entry, RunState
+from samebits.store.log.parts import Checkpoint, Illegal
 from samebits.store.log.rules import fold
 from samebits.store.log.run_log import RunLog
 from samebits.system.loop import Loop

@@ -11,7 +11,7 @@ from samebits.fleet.table.owners import Owners
 from samebits.optim import clipping, optimizer, quanta
 from samebits.optim.state_shards import shards_of
 from samebits.spec import Spec
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 
 QUANTA = {1: 2.0**-14}  # A run's first frames are large.
 USUAL_QUANTUM = 2.0**-6

@@ -25,7 +25,7 @@ from samebits.store.checkpoints.manifests import Manifest, manifest_name
 from samebits.store.checkpoints.shards import BlockRange, Draft, Shard, cut
 from samebits.store.checkpoints.sums import SumsRecorder
 from samebits.store.hashed import BY_CHECKSUM_FORMAT, encode_hashed
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system import pages
 from samebits.zero.integer.coding import AT_ONCE
 

@@ -12,7 +12,7 @@ from samebits.fleet import messages as m
 from samebits.fleet.table.hosts import FleetHost
 from samebits.fleet.table.steps import digest_of
 from samebits.fleet.table.table import FleetTable
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 
 PATIENCE, WATCHDOG, SILENCE = 15.0, 600.0, 3.0
 LOG_SECONDS, ADMISSION_SECONDS = 3.0, 28.0

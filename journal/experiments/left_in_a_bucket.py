@@ -24,7 +24,8 @@ import pytest
 
 from samebits.store import open_store
 from samebits.store.checkpoints import deletion as sweep
-from samebits.store.log.entries import RunState, checkpoint_folder
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import checkpoint_folder
 from tests.store.servers import BUCKET, Minio
 
 LATER = RunState(generation=2)  # Every save here is of generation 1, so all are garbage.

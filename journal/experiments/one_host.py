@@ -31,7 +31,7 @@ from samebits.store import open_store
 from samebits.store.checkpoints.manifests import Manifest, manifest_name, read_manifest
 from samebits.store.checkpoints.shards import Shard, StoredBlock
 from samebits.store.hashed import encode_hashed
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system import processes
 from samebits.system.loop import Loop
 from samebits.training import spawn, totals

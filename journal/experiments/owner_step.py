@@ -33,7 +33,7 @@ from samebits.optim.state_shards import shards_of
 from samebits.results import digest
 from samebits.store import open_store
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system import pages, recycling
 from samebits.system.loop import Loop
 

@@ -21,7 +21,7 @@ from samebits.fleet.host.update import Updater
 from samebits.models.llama import LlamaConfig
 from samebits.optim import newton_schulz
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system import recycling
 
 LAYER = LlamaConfig(vocab=2048, dim=4096, layers=1, heads=32, kv_heads=8, ffn=14336)

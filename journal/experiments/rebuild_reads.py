@@ -28,7 +28,7 @@ from samebits.store.backends.files import Store
 from samebits.store.checkpoints import shards as files
 from samebits.store.checkpoints import sums
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system import pages
 from samebits.system.loop import Loop
 from samebits.zero.buckets import Buckets

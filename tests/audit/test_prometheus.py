@@ -4,7 +4,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import samebits
 from samebits.cli import main
-from samebits.store.log.entries import Generation, Host
+from samebits.store.log.entries import Generation
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 
 

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 import samebits
 from samebits import Refused
-from samebits.store.log.entries import Generation, Retention
+from samebits.store.log.entries import Generation
+from samebits.store.log.parts import Retention
 from samebits.store.log.run_log import RunLog
 from samebits.system import machine
 from tests.audit.runs import command, rewrite, with_step

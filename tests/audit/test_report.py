@@ -8,7 +8,8 @@ import pytest
 
 import samebits
 from samebits import StepRecord
-from samebits.store.log.entries import Ended, Generation, Host, Steps
+from samebits.store.log.entries import Ended, Generation, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command, contents
 from tests.store.writer import flip

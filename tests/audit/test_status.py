@@ -9,7 +9,8 @@ from samebits.results.times import Times
 from samebits.store import open_store
 from samebits.store.backends.files import Details
 from samebits.store.log.downtime import stores_date, times_at
-from samebits.store.log.entries import Ended, Generation, Host, Steps
+from samebits.store.log.entries import Ended, Generation, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command
 from tests.store.writer import Writer

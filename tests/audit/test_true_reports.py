@@ -10,7 +10,8 @@ from msgspec.structs import replace
 import samebits
 from samebits import nn
 from samebits.audit import step_history as history
-from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from tests import needs

@@ -12,7 +12,8 @@ from click.testing import CliRunner
 from benchmarks.network import shares
 from samebits.layout.layout import Layout, StageLayout
 from samebits.results.record import StepRecord
-from samebits.store.log.entries import Generation, Host, Members, Steps
+from samebits.store.log.entries import Generation, Members, Steps
+from samebits.store.log.parts import Host
 from tests.jobs import ROOT, SMALLER, TINY
 
 

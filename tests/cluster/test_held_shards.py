@@ -18,7 +18,8 @@ from samebits.layout.layout import Layout
 from samebits.planning.choose import choose_layout
 from samebits.planning.costs import checkpoint_bytes
 from samebits.store import open_store
-from samebits.store.log.entries import Checkpoint, Generation, Steps
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.parts import Checkpoint
 from samebits.system import local_disk, processes
 from tests.cluster.real import CONFIG, ROOT, kill, ranks_of
 from tests.processes import wait_for

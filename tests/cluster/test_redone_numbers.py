@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from tests import jobs
 from tests.cluster.test_reference_search import trainers

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 import samebits
 from samebits.api import reference_generation
 from samebits.reference.trainer import Reference
-from samebits.store.log.entries import Generation, Host, Rewound, Steps
+from samebits.store.log.entries import Generation, Rewound, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Fault, Passed, Suspect
 from tests import jobs

@@ -6,7 +6,8 @@ import pytest
 
 import samebits
 from samebits.cluster.events import Started
-from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from samebits.system import machine
 from tests import jobs

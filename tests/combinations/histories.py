@@ -14,7 +14,8 @@ from tests.combinations import sweep  # first, since it sets the environment for
 import samebits
 from samebits.job import resolve
 from samebits.job.feeding import NO_WHOLE_MODEL
-from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Passed
 from tests.combinations.history_cases import HistoryCase

@@ -5,6 +5,7 @@ import pytest
 
 from samebits.store.hashed import decode_hashed, encode_hashed
 from samebits.store.log import entries as e
+from samebits.store.log import parts
 from samebits.store.log.records import Record
 from samebits.trust.faults import Gap, Suspect
 from samebits.trust.rechecks import Agreement, Dispute, Rechecks
@@ -12,7 +13,7 @@ from samebits.trust.self_tests import FailedTest
 
 UNUSED = {"checkpoints": [], "damage": "", "readmitted": [], "pinned": [], "swept": []}
 UNUSED |= dict.fromkeys(["failed", "rechecked", "agreed", "disputed"])
-SAVED = e.Checkpoint(4, 1, "digest", "manifest")
+SAVED = parts.Checkpoint(4, 1, "digest", "manifest")
 ENTRIES = [
     e.Retired(()),
     e.Retired((SAVED,), 'It has "retired" in it.'),

@@ -13,7 +13,8 @@ from samebits.cluster.host.facts import terms_of
 from samebits.compat import callers_rows
 from samebits.config import Settings
 from samebits.store import open_store
-from samebits.store.log.entries import Ended, Generation, Host
+from samebits.store.log.entries import Ended, Generation
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from tests.frozen.callers_rows import Line, digests
 

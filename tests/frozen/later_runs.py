@@ -25,7 +25,7 @@ from blake3 import blake3
 import samebits
 from samebits import job as jobs
 from samebits.arithmetic import random
-from samebits.store.log.entries import Parent
+from samebits.store.log.parts import Parent
 from tests.frozen.test_arithmetic1 import line, scalars
 from tests.jobs import with_moved_paths
 from tests.training.spot_checks.bad_core import plant_in_last_rank

@@ -11,7 +11,8 @@ import tempfile
 from pathlib import Path
 
 import samebits
-from samebits.store.log.entries import Generation, Host, Rewound, Steps
+from samebits.store.log.entries import Generation, Rewound, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Fault, Passed, Suspect
 from tests.frozen.later_runs import steps_of

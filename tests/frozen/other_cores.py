@@ -10,7 +10,8 @@ import tempfile
 from pathlib import Path
 
 import samebits
-from samebits.store.log.entries import Ended, Generation, Host, Steps
+from samebits.store.log.entries import Ended, Generation, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Passed
 from tests.frozen.later_runs import steps_of

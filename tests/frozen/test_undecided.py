@@ -9,7 +9,8 @@ from msgspec.structs import replace
 import samebits
 from samebits.store.hashed import encode_hashed
 from samebits.store.log import appending
-from samebits.store.log.entries import Ended, Generation, Host, Rewound, Steps
+from samebits.store.log.entries import Ended, Generation, Rewound, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from samebits.trust.authors import authors_of
 from samebits.trust.spans import between

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 import samebits
 from samebits import Refused
 from samebits.store.checkpoints.retention import retention_for
-from samebits.store.log.entries import Amended, Illegal
+from samebits.store.log.entries import Amended
+from samebits.store.log.parts import Illegal
 from samebits.store.log.run_log import RunLog
 from tests.history.test_amend import folder  # noqa: F401
 from tests.history.test_amend_checks import leave_live

@@ -8,8 +8,9 @@ import samebits
 from samebits.errors import Damaged, Unavailable
 from samebits.history import backup as module
 from samebits.store import open_store
-from samebits.store.log.entries import Ended, Generation, Host, Steps
+from samebits.store.log.entries import Ended, Generation, Steps
 from samebits.store.log.heartbeat import Heartbeat
+from samebits.store.log.parts import Host
 from samebits.store.log.records import entry_name, has_log
 from samebits.store.log.run_log import RunLog
 from tests import jobs

@@ -11,7 +11,8 @@ from samebits.errors import Damaged, Refused
 from samebits.store import open_store
 from samebits.store.checkpoints import commit
 from samebits.store.checkpoints.manifests import amendments_hash
-from samebits.store.log.entries import Generation, Host, Illegal, Rewound
+from samebits.store.log.entries import Generation, Rewound
+from samebits.store.log.parts import Host, Illegal
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.agreement import require_consistent
 from tests import jobs

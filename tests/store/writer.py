@@ -9,7 +9,8 @@ from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
 from samebits.store.checkpoints.retention import to_retire
 from samebits.store.checkpoints.snapshot import write_shards
-from samebits.store.log.entries import Generation, Host, Retention, Retired, Saved, Steps
+from samebits.store.log.entries import Generation, Retired, Saved, Steps
+from samebits.store.log.parts import Host, Retention
 from samebits.store.log.run_log import RunLog
 
 BLOCKS = 7

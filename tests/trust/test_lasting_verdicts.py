@@ -21,7 +21,8 @@ from samebits.reference.trainer import Reference
 from samebits.store import Store
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.deletion import collect_garbage
-from samebits.store.log.entries import Generation, Host, Redone, Retired, Rewound, Steps
+from samebits.store.log.entries import Generation, Redone, Retired, Rewound, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores import void_notes

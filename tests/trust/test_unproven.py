@@ -8,7 +8,8 @@ import pytest
 
 import samebits
 from samebits.reference.trainer import Reference
-from samebits.store.log.entries import Generation, Host
+from samebits.store.log.entries import Generation
+from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command
 from tests.store.restores.test_restores import digests, job, prepare, run, state_of  # noqa: F401

@@ -19,7 +19,8 @@ from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.hashed import encode_hashed
 from samebits.store.log import appending
-from samebits.store.log.entries import Generation, Host, Redone, Retired, Rewound, Steps
+from samebits.store.log.entries import Generation, Redone, Retired, Rewound, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.records import Record, entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Passed, Suspect

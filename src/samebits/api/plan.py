@@ -64,7 +64,8 @@ from samebits.store.checkpoints.retention import (
     save_interval,
 )
 from samebits.store.checkpoints.shards import SHARD_BYTES
-from samebits.store.log.entries import Retention, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Retention
 from samebits.system import machine
 
 PREEMPTIONS_A_DAY = (1, 10)

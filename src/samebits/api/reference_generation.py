@@ -55,19 +55,10 @@ from samebits.store.checkpoints.spares import (
 from samebits.store.evidence.children import Notes
 from samebits.store.fed_rows import LoggedRows
 from samebits.store.log.earlier_tries import NO_DIGEST, results_to_repeat
-from samebits.store.log.entries import (
-    Amended,
-    Checkpoint,
-    Ended,
-    Entry,
-    Generation,
-    Host,
-    Retired,
-    RunState,
-    Steps,
-)
+from samebits.store.log.entries import Amended, Ended, Entry, Generation, Retired, RunState, Steps
 from samebits.store.log.heartbeat import Heartbeat
 from samebits.store.log.held_out import with_held_out
+from samebits.store.log.parts import Checkpoint, Host
 from samebits.store.log.run_log import RunLog
 from samebits.system import machine
 from samebits.system.interruption import call_until

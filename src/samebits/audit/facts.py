@@ -25,9 +25,7 @@ from samebits.store.log.entries import (
     Amended,
     Ended,
     Generation,
-    Host,
     Members,
-    Parent,
     Readmitted,
     Redone,
     Retired,
@@ -38,6 +36,7 @@ from samebits.store.log.entries import (
     Steps,
     Vouched,
 )
+from samebits.store.log.parts import Host, Parent
 from samebits.store.log.records import Record
 from samebits.store.log.settling import settled_survey
 from samebits.store.log.steps import committed

@@ -12,7 +12,8 @@ from samebits.audit.signatures import require_intact
 from samebits.data.downloads import on_disk
 from samebits.errors import Refused
 from samebits.results.record import StepRecord
-from samebits.store.log.entries import Hash, Number, Rewound, RunState
+from samebits.store.log.entries import Rewound, RunState
+from samebits.store.log.parts import Hash, Number
 from samebits.store.log.records import Record
 from samebits.store.log.steps import committed
 from samebits.store.log.survey import last_good_state

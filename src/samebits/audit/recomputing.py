@@ -25,7 +25,7 @@ from samebits.store.checkpoints.reading import was_retired
 from samebits.store.checkpoints.shards import Shard
 from samebits.store.checkpoints.snapshot import write_shards
 from samebits.store.fed_rows import FedRows, LoggedRows
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.system import local_disk
 from samebits.training.local import OnBlock, Start

@@ -25,7 +25,8 @@ from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.manifests import Manifest, manifest_name, read_manifest
 from samebits.store.checkpoints.shards import FROZEN_FOLDER
 from samebits.store.hashed import decode_hashed
-from samebits.store.log.entries import Checkpoint, Generation
+from samebits.store.log.entries import Generation
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import last_index
 from samebits.store.log.run_log import RunLog
 from samebits.system import local_disk, machine

@@ -20,18 +20,10 @@ from samebits.results.times import Times, against_median
 from samebits.store import open_store
 from samebits.store.checkpoints.reading import verdict_on
 from samebits.store.log.downtime import times_at
-from samebits.store.log.entries import (
-    Amended,
-    Generation,
-    Host,
-    Members,
-    Parent,
-    Quarantined,
-    Start,
-    Steps,
-)
+from samebits.store.log.entries import Amended, Generation, Members, Start, Steps
 from samebits.store.log.lease import read_lease
 from samebits.store.log.loading import Loading
+from samebits.store.log.parts import Host, Parent, Quarantined
 from samebits.store.log.records import Record, election_slots, read_record
 from samebits.store.log.run_log import RunLog, no_run
 from samebits.store.log.settling import lasting_head, settled_log

@@ -13,7 +13,8 @@ from samebits.errors import Damaged, Refused
 from samebits.results.record import StepRecord, redo_difference
 from samebits.store.checkpoints.manifests import manifest_name
 from samebits.store.checkpoints.retention import kept_for_good
-from samebits.store.log.entries import Amended, Checkpoint, Parent, RunState, Steps
+from samebits.store.log.entries import Amended, RunState, Steps
+from samebits.store.log.parts import Checkpoint, Parent
 from samebits.store.log.records import Record
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.steps import committed

@@ -20,17 +20,9 @@ from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.evidence.children import damaged_notes
 from samebits.store.fed_rows import LoggedRows, given_up_rows, lost_rows_in_words
 from samebits.store.log.description import read_sources, read_spec
-from samebits.store.log.entries import (
-    Checkpoint,
-    Generation,
-    Retired,
-    Rewound,
-    RunState,
-    Saved,
-    Start,
-    Steps,
-)
+from samebits.store.log.entries import Generation, Retired, Rewound, RunState, Saved, Start, Steps
 from samebits.store.log.held_out import held_out_in
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import Flaw, Record
 from samebits.store.log.run_log import NoCheckpoint
 from samebits.store.log.settling import settled_log, settled_survey, went_back

@@ -11,7 +11,8 @@ from samebits.audit.recomputing import Recomputer
 from samebits.audit.stretches import Stretch
 from samebits.errors import Damaged, NonFinite, Refused
 from samebits.job.data_finder import Era, era_after
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 
 Bring = Callable[[RunLog, Sequence[Era]], Inputs]  # as `brought_inputs` does

@@ -14,7 +14,7 @@ from samebits.optim.quanta import Try
 from samebits.results.spot_checks import Difference, Turns
 from samebits.results.worst_rows import Worst
 from samebits.store.checkpoints.shards import Shard
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 
 # Exact sums by name, and their counts. They are too large for MessagePack, and so in decimal.
 NamedSums = dict[str, tuple[str | None, int]]

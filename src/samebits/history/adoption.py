@@ -16,15 +16,9 @@ from samebits.store.checkpoints.folders import (
 )
 from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.retention import kept_for_good
-from samebits.store.log.entries import (
-    Amended,
-    Checkpoint,
-    Entry,
-    Pinned,
-    Rewound,
-    RunState,
-)
+from samebits.store.log.entries import Amended, Entry, Pinned, Rewound, RunState
 from samebits.store.log.histories import last_same_step
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.rules import fold
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.agreement import doubts

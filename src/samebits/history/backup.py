@@ -37,9 +37,10 @@ from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.evidence.children import copy_notes, tell_ancestors
 from samebits.store.hashed import encode_hashed
 from samebits.store.log.enclosures import restore_enclosed
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
 from samebits.store.log.heartbeat import last_beat
 from samebits.store.log.lease import renewed_lease
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import Flaw, entry_name, has_entry, last_index
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import open_settled, with_lasting_head

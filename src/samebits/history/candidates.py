@@ -13,8 +13,9 @@ from samebits.store.checkpoints.retention import kept_for_good
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.fed_rows import last_common_step
-from samebits.store.log.entries import Checkpoint, Rewound, RunState
+from samebits.store.log.entries import Rewound, RunState
 from samebits.store.log.histories import last_same_step
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import Record
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.steps import committed

@@ -46,16 +46,8 @@ from samebits.store.checkpoints.snapshot import write_shards
 from samebits.store.evidence.ancestors import doubt_about_rewound
 from samebits.store.evidence.children import Notes
 from samebits.store.log.description import describe, unplaced
-from samebits.store.log.entries import (
-    FOLDER_NAME,
-    Amended,
-    Checkpoint,
-    Descent,
-    Parent,
-    Retired,
-    RunState,
-    Saved,
-)
+from samebits.store.log.entries import Amended, Retired, RunState, Saved
+from samebits.store.log.parts import FOLDER_NAME, Checkpoint, Descent, Parent
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import with_lasting_head
 from samebits.store.log.steps import committed

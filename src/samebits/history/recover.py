@@ -35,14 +35,9 @@ from samebits.store.checkpoints.links import claim_checkpoints
 from samebits.store.checkpoints.manifests import VOIDED
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.fed_rows import LoggedRows, given_up_rows, lost_rows_in_words
-from samebits.store.log.entries import (
-    Amended,
-    Checkpoint,
-    Rewound,
-    RowsLost,
-    RunState,
-)
+from samebits.store.log.entries import Amended, Rewound, RowsLost, RunState
 from samebits.store.log.lease import require_idle
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import last_index
 from samebits.store.log.rules import fold
 from samebits.store.log.run_log import RunLog

@@ -22,7 +22,8 @@ from samebits.store.checkpoints.folders import checkpoint_in, committed_checkpoi
 from samebits.store.checkpoints.links import claim_checkpoints
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.evidence.children import copy_notes
-from samebits.store.log.entries import Checkpoint, Rewound, RunState
+from samebits.store.log.entries import Rewound, RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import has_entry, last_index
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import open_settled

@@ -17,7 +17,7 @@ from samebits.spec import Spec
 from samebits.store import Store
 from samebits.store.checkpoints.manifests import Manifest, read_manifest
 from samebits.store.checkpoints.sums import CodedRows, LoggedSteps
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.training.totals import Totals, TotalsAllReduce
 from samebits.zero.partition import Piece
 from samebits.zero.sharded_optimizer import ShardedOptimizer

@@ -10,7 +10,7 @@ from samebits.spec import Spec
 from samebits.store import Store
 from samebits.store.backends.files import in_threads
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system.timeline import Timeline
 from samebits.training.going_forward import GoingForward, Stale
 from samebits.training.totals import Totals, TotalsAllReduce

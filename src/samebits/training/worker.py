@@ -36,7 +36,7 @@ from samebits.store import Store
 from samebits.store.checkpoints.frozen import FrozenWeights
 from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
 from samebits.store.checkpoints.snapshot import Snapshot
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system import shared
 from samebits.training.compute import ComputeSide
 from samebits.training.compute.assigned import AssignedCompute

@@ -5,7 +5,8 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 import samebits
-from samebits.store.log.entries import Generation, Release, RunState
+from samebits.store.log.entries import Generation, RunState
+from samebits.store.log.parts import Release
 from samebits.trust.early_authors import NO_OLD_AUTHORS, OldAuthors
 from samebits.trust.faults import STEPS_REMEMBERED, Gap, share_cores
 from samebits.trust.rechecks import ANY_MACHINE

@@ -7,7 +7,8 @@ to be wrong: the log may have lost the redo that agreed.
 from collections.abc import Iterable, Sequence
 
 from samebits.results.record import StepRecord
-from samebits.store.log.entries import Checkpoint, Rewound, RunState, Steps
+from samebits.store.log.entries import Rewound, RunState, Steps
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import Record
 from samebits.store.log.steps import with_lost_rewinds
 from samebits.trust.authors import steps_of

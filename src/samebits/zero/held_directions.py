@@ -15,7 +15,7 @@ from samebits.arithmetic.kernels import Array
 from samebits.optim.matrices import Matrix
 from samebits.store.checkpoints.chains import MOST_STEPS_FOR_BYTES
 from samebits.store.checkpoints.local_copies import Extent, HeldFiles
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system import local_disk
 
 DISK_SHARE = 0.25  # of the free space, at most

@@ -12,7 +12,7 @@ from samebits.errors import Damaged
 from samebits.history.prune import prune
 from samebits.history.readmit import readmit
 from samebits.history.rewind import rewind
-from samebits.store.log import entries, rules
+from samebits.store.log import parts, rules
 from samebits.store.log.entries import Ended, Generation, Retired, Rewound, Saved, Steps
 from samebits.store.log.lease import Lease, read_lease, write_lease
 from samebits.store.log.run_log import RunLog
@@ -254,6 +254,6 @@ def repeat_a_stale_entry(patch):
 )
 def test_a_planted_bug_is_found(plant, finding, monkeypatch):
     plant(monkeypatch.setattr)
-    with pytest.raises((Broken, entries.Illegal), match=finding):
+    with pytest.raises((Broken, parts.Illegal), match=finding):
         for seed in range(SCHEDULES):
             commands.run(commands.make_world(seed))

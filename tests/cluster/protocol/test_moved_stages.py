@@ -7,7 +7,8 @@ from samebits.cluster.protocol.placement import Placement, next_generation, resi
 from samebits.cluster.protocol.plans import Peer
 from samebits.cluster.protocol.wrong_hosts import void_for_finding
 from samebits.layout.layout import NO_SEAT
-from samebits.store.log.entries import Checkpoint, RunState, Saved, Start, Steps
+from samebits.store.log.entries import RunState, Saved, Start, Steps
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.rules import fold
 from samebits.trust.faults import Checks, Finding, Suspect
 from tests.cluster.simulation.world import Host, World

@@ -12,7 +12,7 @@ from samebits.cluster.protocol.commit_tracker import History
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.config import Checkpoints, Cluster, Evaluation
 from samebits.errors import Unavailable
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from tests.cluster.simulation.chains import with_sums
 from tests.cluster.simulation.scenes import (
     ENDLESS,

@@ -20,7 +20,8 @@ from samebits.fleet.shape import Shape
 from samebits.fleet.table.checks import Checks
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import HOST_PROCESS, Kind, Result
-from samebits.store.log.entries import Generation, Host, Members, RunState, Steps
+from samebits.store.log.entries import Generation, Members, RunState, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.rules import fold
 from samebits.training.spot_checks.pieces import Piece, Recipe
 

@@ -9,7 +9,8 @@ from samebits.cluster.protocol import new_evidence, rulings
 from samebits.cluster.protocol.juries import wrong_results_of
 from samebits.cluster.protocol.plans import Peer
 from samebits.results.record import StepRecord
-from samebits.store.log.entries import Generation, Host, Redone, RunState, Steps
+from samebits.store.log.entries import Generation, Redone, RunState, Steps
+from samebits.store.log.parts import Host
 from samebits.trust.evidence import state_after
 from samebits.trust.rechecks import Agreement, Dispute
 

@@ -28,7 +28,8 @@ from samebits.store import open_store
 from samebits.store.checkpoints.chains import committed_chain
 from samebits.store.checkpoints.commit import commit_checkpoint, require_every_sum
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.log.entries import Ended, Generation, Host, Retention, Steps
+from samebits.store.log.entries import Ended, Generation, Steps
+from samebits.store.log.parts import Host, Retention
 from samebits.store.log.run_log import RunLog
 from samebits.system.loop import Loop
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen

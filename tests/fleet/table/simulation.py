@@ -20,7 +20,7 @@ from samebits.fleet.table.scores import Scoring
 from samebits.fleet.table.steps import digest_of
 from samebits.fleet.table.table import FleetTable
 from samebits.optim.state_shards import shards_of
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from tests.fleet.table import toy_hosts
 from tests.fleet.table.toy_hosts import ToyHost
 from tests.training.harness import job_of, llama

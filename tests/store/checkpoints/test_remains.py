@@ -9,8 +9,8 @@ from samebits.cluster.protocol.requests import ReadLease, WriteLease
 from samebits.sources import Sources
 from samebits.store import open_store
 from samebits.store.checkpoints.scrub import ShardLost
-from samebits.store.log.entries import checkpoint_folder
 from samebits.store.log.lease import LEASES, Lease
+from samebits.store.log.parts import checkpoint_folder
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from tests.store.servers import BUCKET

@@ -7,11 +7,8 @@ from hypothesis import strategies as st
 from samebits.config import Checkpoints
 from samebits.store.checkpoints.retention import is_garbage, save_due, to_retire
 from samebits.store.log.entries import (
-    Checkpoint,
     Ended,
     Generation,
-    Illegal,
-    Retention,
     Retired,
     Rewound,
     RunState,
@@ -19,6 +16,7 @@ from samebits.store.log.entries import (
     Start,
     Steps,
 )
+from samebits.store.log.parts import Checkpoint, Illegal, Retention
 from samebits.store.log.rules import fold
 from samebits.store.log.steps import logged_steps
 from tests.store.writer import record_of

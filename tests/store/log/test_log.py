@@ -10,7 +10,8 @@ import samebits
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.store.hashed import encode_hashed
 from samebits.store.log import records
-from samebits.store.log.entries import Ended, Generation, Illegal, Rewound, Steps
+from samebits.store.log.entries import Ended, Generation, Rewound, Steps
+from samebits.store.log.parts import Illegal
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.survey import skip_damage

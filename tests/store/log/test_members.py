@@ -5,11 +5,8 @@ from msgspec.structs import replace
 
 from samebits.store.log.entries import (
     Amended,
-    Checkpoint,
     Ended,
     Generation,
-    Host,
-    Illegal,
     Members,
     Rewound,
     RunState,
@@ -17,6 +14,7 @@ from samebits.store.log.entries import (
     Start,
     Steps,
 )
+from samebits.store.log.parts import Checkpoint, Host, Illegal
 from samebits.store.log.rules import fold
 from samebits.store.log.run_log import RunLog
 from samebits.trust.authors import authors_of, with_authors

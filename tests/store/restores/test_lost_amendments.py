@@ -3,7 +3,8 @@
 import pytest
 
 import samebits
-from samebits.store.log.entries import Generation, Host, Steps
+from samebits.store.log.entries import Generation, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from tests.jobs import small_job

@@ -13,7 +13,8 @@ from samebits.store import open_store
 from samebits.store.backends.directory import Directory
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.log import appending
-from samebits.store.log.entries import Generation, Host, Rewound, Steps
+from samebits.store.log.entries import Generation, Rewound, Steps
+from samebits.store.log.parts import Host
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.agreement import require_consistent

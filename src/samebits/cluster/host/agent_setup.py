@@ -19,7 +19,7 @@ from samebits.job import Job
 from samebits.planning.costs import checkpoint_bytes
 from samebits.spec import Spec, differences
 from samebits.store import Store
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system import local_disk, machine
 from samebits.transport.addresses import Address, address_of
 from samebits.transport.key_pairs import KeyPair

@@ -17,7 +17,7 @@ from samebits.store.checkpoints.frozen import frozen_share
 from samebits.store.checkpoints.local_copies import Extent, HeldFiles, HoldingStore, Slot
 from samebits.store.checkpoints.manifests import Manifest, decode_manifest, manifest_name
 from samebits.store.checkpoints.shards import located
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.system import local_disk, processes
 from samebits.system.shared import Barriers
 

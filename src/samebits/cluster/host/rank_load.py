@@ -7,8 +7,8 @@ from samebits.cluster.host.rank_context import RankContext
 from samebits.cluster.host.shard_exchange import ShardExchange
 from samebits.cluster.host.state_exchange import StateExchange
 from samebits.store.checkpoints.frozen import FrozenWeights
-from samebits.store.log.entries import Checkpoint
 from samebits.store.log.loading import Loading, Source
+from samebits.store.log.parts import Checkpoint
 from samebits.system import shared
 from samebits.training.worker import Worker
 

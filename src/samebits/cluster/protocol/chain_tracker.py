@@ -16,7 +16,8 @@ from samebits.store.checkpoints.chains import (
     STEPS_A_FULL_SAVE,
     WRITES_APART,
 )
-from samebits.store.log.entries import Checkpoint, Place, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint, Place
 
 
 def is_affordable(chain: Sequence[Checkpoint], full_bytes: int) -> bool:

@@ -35,7 +35,8 @@ from samebits.fleet.shape import Shape
 from samebits.results.scripts import Script
 from samebits.spec import Spec
 from samebits.store.checkpoints.retention import is_owed_a_full_save
-from samebits.store.log.entries import Amended, Checkpoint, RunState
+from samebits.store.log.entries import Amended, RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.trust.faults import Gap
 from samebits.trust.unproven import unproven_steps
 

@@ -29,7 +29,8 @@ from samebits.cluster.protocol.wrong_hosts import doubt_among, in_doubt
 from samebits.errors import Unavailable
 from samebits.store.checkpoints.chains import built_on
 from samebits.store.checkpoints.spares import Spares, best_first
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint
 
 ABSENCES_ALLOWED = 2  # Pauses and cuts say nothing about the job, so they never count against it.
 # A host that the job can't spare ends alone once it has failed in every place, within these limits.

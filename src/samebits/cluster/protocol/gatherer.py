@@ -36,7 +36,8 @@ from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.times import Times
 from samebits.store.checkpoints.spares import Spares, none_whole
-from samebits.store.log.entries import RunState, Setbacks
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Setbacks
 from samebits.trust.faults import hostname_of, machine_of
 
 

@@ -37,6 +37,7 @@ from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store.checkpoints.spares import has_lost_all
 from samebits.store.log import entries as log
+from samebits.store.log import parts
 
 REST_A_HOST = 0.001  # seconds between looks at a large fleet, each of which may send all a roster
 QUICK_RETRIES = 3  # generations in a row that may commit nothing before each waits a beat
@@ -398,7 +399,7 @@ class Leader:
         parts = context, membership, self._log, self._policy
         return FleetCommitter(*parts, monitor, self._admission.doubt, self.resign)
 
-    def _is_barred(self, host: Peer | log.Host) -> bool:
+    def _is_barred(self, host: Peer | parts.Host) -> bool:
         return self._referee.is_barred(host.name, host.hostname)
 
     def _halt(self) -> None:

@@ -7,18 +7,8 @@ from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.context import Context, Then
 from samebits.store.checkpoints.commit import commit_protocol, retired_between
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.log.entries import (
-    Checkpoint,
-    Ended,
-    Entry,
-    Place,
-    Redone,
-    Remark,
-    Retired,
-    RunState,
-    Saved,
-    Steps,
-)
+from samebits.store.log.entries import Ended, Entry, Redone, Remark, Retired, RunState, Saved, Steps
+from samebits.store.log.parts import Checkpoint, Place
 from samebits.trust.spans import without
 from samebits.trust.unproven import unproven_gaps
 

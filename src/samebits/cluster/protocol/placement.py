@@ -28,7 +28,8 @@ from samebits.store.checkpoints.retention import (
     retention_for,
     streaks_after,
 )
-from samebits.store.log.entries import Checkpoint, Generation, Host, Quarantined, RunState
+from samebits.store.log.entries import Generation, RunState
+from samebits.store.log.parts import Checkpoint, Host, Quarantined
 from samebits.trust.authors import with_authors
 from samebits.trust.faults import machine_of
 

@@ -11,7 +11,8 @@ from samebits.fleet.shape import Shape
 from samebits.layout.layout import AMPLE_DISK
 from samebits.results.spot_checks import Turns
 from samebits.store.checkpoints.retention import save_due
-from samebits.store.log.entries import Amended, Checkpoint
+from samebits.store.log.entries import Amended
+from samebits.store.log.parts import Checkpoint
 
 
 class Peer(Struct, frozen=True):

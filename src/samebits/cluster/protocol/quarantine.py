@@ -5,7 +5,7 @@ from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
 from samebits.cluster.protocol.context import Context
-from samebits.store.log.entries import Quarantined
+from samebits.store.log.parts import Quarantined
 
 FIRST_TERM = 4  # time-outs
 MOST_DOUBLINGS = 12

@@ -31,7 +31,8 @@ from samebits.errors import Diverged, NonFinite, Refused
 from samebits.fleet.table.steps import DifferentSums
 from samebits.store.checkpoints.spares import Spares
 from samebits.store.log.earlier_tries import NO_DIGEST
-from samebits.store.log.entries import Checkpoint, Redone, Unproven
+from samebits.store.log.entries import Redone, Unproven
+from samebits.store.log.parts import Checkpoint
 from samebits.trust.faults import Gap
 from samebits.trust.rechecks import Agreement, Dispute, wrong_total
 from samebits.trust.unproven import disputed_step

@@ -11,8 +11,9 @@ from msgspec import Struct
 
 from samebits.cluster.protocol.messages import Failure
 from samebits.store.checkpoints.manifests import Manifest
-from samebits.store.log.entries import Checkpoint, Entry, RunState
+from samebits.store.log.entries import Entry, RunState
 from samebits.store.log.lease import Lease
+from samebits.store.log.parts import Checkpoint
 
 
 class Request(Struct, frozen=True):

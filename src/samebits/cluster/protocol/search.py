@@ -32,7 +32,8 @@ from samebits.cluster.protocol.juries import (
 )
 from samebits.errors import Diverged
 from samebits.results.record import StepRecord, redo_difference
-from samebits.store.log.entries import Amended, Checkpoint, Redone, RunState
+from samebits.store.log.entries import Amended, Redone, RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.text import first_few, step_range
 from samebits.trust.faults import Gap, machine_of
 from samebits.trust.rechecks import Agreement

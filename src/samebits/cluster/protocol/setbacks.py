@@ -7,7 +7,8 @@ from collections.abc import Sequence
 
 from samebits.cluster.protocol import messages as m
 from samebits.errors import Unavailable
-from samebits.store.log.entries import Checkpoint, RunState, Setbacks
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint, Setbacks
 
 BEFORE_EARLY_SAVES = 3
 FEWEST_LOST = 10  # before a job ends, however long each lasted

@@ -9,7 +9,8 @@ from blake3 import blake3
 from samebits import config
 from samebits.cluster.protocol.messages import Envelope, Terms
 from samebits.config import Settings
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint
 
 # Raise this in each release, so that its hosts know an older one's job. A change to the fields of a
 # message between agents makes a new `PROTOCOL` by itself, but not a newer one.

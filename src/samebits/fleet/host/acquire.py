@@ -32,7 +32,7 @@ from samebits.store.checkpoints.frozen import FrozenWeights
 from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
 from samebits.store.checkpoints.shards import Shard, located, read_located
 from samebits.store.checkpoints.sums import CodedRows, LoggedSteps
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.system import recycling
 from samebits.system.spool import Bytes

@@ -23,7 +23,7 @@ from samebits.optim.state_shards import StateShard
 from samebits.results import digest
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 
 
 class UnvouchedState(Diverged):

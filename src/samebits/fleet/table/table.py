@@ -23,7 +23,7 @@ from samebits.results import held_out
 from samebits.results.record import StepRecord
 from samebits.spec import Spec
 from samebits.store.checkpoints.shards import Shard
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 
 Item = TypeVar("Item")
 ROLL_CALL = 0.2  # of its patience, for which a new leader waits to hear every host

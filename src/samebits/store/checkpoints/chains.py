@@ -8,7 +8,8 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
-from samebits.store.log.entries import Checkpoint, Place, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint, Place
 
 _Index = Mapping[tuple[Place, bool], Checkpoint]  # by place, and by whether it is an increment
 

@@ -27,13 +27,8 @@ from samebits.store.checkpoints.retention import to_retire
 from samebits.store.checkpoints.scrub import Scrubber
 from samebits.store.checkpoints.self_description import SelfDescription, description_name
 from samebits.store.hashed import BY_CHECKSUM_FORMAT, CHECKPOINT_FORMAT, encode_hashed
-from samebits.store.log.entries import (
-    Checkpoint,
-    Place,
-    Retired,
-    RunState,
-    Saved,
-)
+from samebits.store.log.entries import Retired, RunState, Saved
+from samebits.store.log.parts import Checkpoint, Place
 from samebits.store.log.run_log import RunLog
 
 Commit = Generator[Manifest | Saved | Retired | RunState, Any, None]

@@ -20,7 +20,7 @@ from samebits.store.checkpoints.going_forward import go_forward
 from samebits.store.checkpoints.manifests import Manifest, manifests_of, read_blocks, read_manifest
 from samebits.store.checkpoints.shards import BlockReader, Shard, check_header, read_shard
 from samebits.store.checkpoints.sums import LoggedSteps
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 
 _WINDOW_BYTES, _ALL_WINDOWS_BYTES = 4 << 20, 64 << 20  # of sums that are read ahead
 Visit = Callable[[int, dict[int, Floats]], None]

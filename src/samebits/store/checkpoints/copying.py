@@ -12,7 +12,7 @@ from samebits.store.backends.files import Store, in_threads, read_twice
 from samebits.store.checkpoints.manifests import COPIED, Manifest, decode_manifest, manifest_name
 from samebits.store.checkpoints.self_description import decode_description, description_name
 from samebits.store.checkpoints.shards import Shard, check_bytes
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 
 Check = Callable[[Store, bytes | None], object]  # raises `Damaged` unless those bytes are right
 

@@ -19,7 +19,8 @@ from samebits.store.checkpoints.retention import is_garbage
 from samebits.store.checkpoints.shards import NAMED_BY_CHECKSUM
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.hashed import decode_hashed, encode_hashed
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import entry_name, head_of, pack_folders
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.intents import Outcome

@@ -17,7 +17,8 @@ from samebits.store.checkpoints.manifests import (
     Manifest,
 )
 from samebits.store.hashed import decode_hashed
-from samebits.store.log.entries import FOLDER_NAME, Checkpoint, RunState, Saved, checkpoint_folder
+from samebits.store.log.entries import RunState, Saved
+from samebits.store.log.parts import FOLDER_NAME, Checkpoint, checkpoint_folder
 from samebits.store.log.records import (
     FOLDER_ENTRIES,
     STATE_EVERY,

@@ -11,7 +11,8 @@ from samebits.errors import Damaged
 from samebits.store.backends.files import Buffer, Store, in_threads, read_twice
 from samebits.store.checkpoints.shards import BlockRange, Shard, read_shard
 from samebits.store.hashed import decode_hashed
-from samebits.store.log.entries import Checkpoint, Number, RunState, checkpoint_folder
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint, Number, checkpoint_folder
 
 MANIFEST = "manifest.json"
 # Beside a manifest until the log has committed it. Only this shows a whole save to have failed.

@@ -21,7 +21,7 @@ from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.reading import was_retired
 from samebits.store.checkpoints.retention import kept_for_good
 from samebits.store.checkpoints.shards import Shard
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.system import local_disk
 

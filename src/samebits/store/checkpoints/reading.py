@@ -16,7 +16,8 @@ from samebits.store.checkpoints.folders import checkpoint_in
 from samebits.store.checkpoints.manifests import MANIFEST, manifest_name
 from samebits.store.evidence.ancestors import unproven_origins
 from samebits.store.evidence.findings import doubt_from_a_finding
-from samebits.store.log.entries import FOLDER_NAME, Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import FOLDER_NAME, Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import open_settled, settled_log
 from samebits.store.restores.agreement import pending_rewind, require_not_voided

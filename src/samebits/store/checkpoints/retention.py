@@ -7,7 +7,8 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from samebits.config import Checkpoints
-from samebits.store.log.entries import Checkpoint, Retention, RunState, settled
+from samebits.store.log.entries import RunState, settled
+from samebits.store.log.parts import Checkpoint, Retention
 from samebits.trust.unproven import unproven_steps
 
 SHORTEST_INTERVAL = 1.0

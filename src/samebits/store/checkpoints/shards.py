@@ -12,7 +12,7 @@ from xxhash import xxh3_128
 from samebits.errors import Damaged, Diverged, Unavailable
 from samebits.store.backends.files import Buffer, Store, as_bytes, in_threads, read_twice
 from samebits.store.hashed import CHECKPOINT_FORMAT
-from samebits.store.log.entries import Number, checkpoint_folder
+from samebits.store.log.parts import Number, checkpoint_folder
 from samebits.system import recycling
 
 SHARD_BYTES = 16 << 20

@@ -7,7 +7,7 @@ from samebits.errors import Damaged
 from samebits.store.backends.files import Store
 from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.shards import Shard, check_header, check_shard
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 
 
 class Depth(Enum):

@@ -8,7 +8,8 @@ from msgspec import Struct
 from samebits.errors import Damaged
 from samebits.store.checkpoints.folders import checkpoint_in, unkept_folders
 from samebits.store.checkpoints.soundness import Depth, FileCheck
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.marks import is_voided
 

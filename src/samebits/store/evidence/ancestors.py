@@ -17,7 +17,8 @@ from samebits.errors import Damaged, Refused, SamebitsError
 from samebits.store.backends.files import Store
 from samebits.store.evidence.objections import Noted, Objection, Origin, origin_of, read_note
 from samebits.store.evidence.parent import Histories, ParentRun
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.trust.departed import Departed
 from samebits.trust.faults import share_cores

@@ -7,7 +7,8 @@ from msgspec import Struct
 from samebits.store.backends.files import Store
 from samebits.store.hashed import decode_hashed
 from samebits.store.log.description import read_sources
-from samebits.store.log.entries import Descent, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Descent
 from samebits.trust.faults import Gap
 from samebits.trust.rechecks import Rechecks
 

@@ -23,8 +23,8 @@ from samebits.store.log.entries import (
     RunState,
     SelfTestFailed,
     Unproven,
-    checkpoint_folder,
 )
+from samebits.store.log.parts import checkpoint_folder
 from samebits.store.log.records import Flaw, Record, has_entry, last_index, read_record
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.survey import last_good_state, survey

@@ -10,8 +10,9 @@ from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.folders import list_folders
 from samebits.store.checkpoints.retention import is_garbage, kept_for_good
-from samebits.store.log.entries import Checkpoint, Pinned
+from samebits.store.log.entries import Pinned
 from samebits.store.log.lease import require_no_other_release
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import durable_log
 

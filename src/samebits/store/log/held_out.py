@@ -21,7 +21,8 @@ from samebits.store.backends.files import Store
 from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.self_description import read_description
 from samebits.store.log.description import read_by_hash, write_by_hash
-from samebits.store.log.entries import Checkpoint, Generation
+from samebits.store.log.entries import Generation
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.userfiles import opened
 

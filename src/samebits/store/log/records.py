@@ -16,17 +16,8 @@ from samebits.compat.old_states import as_older_releases
 from samebits.errors import Damaged, Unavailable
 from samebits.store.backends.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import decode_hashed
-from samebits.store.log.entries import (
-    ELECTIONS_KEPT,
-    Entry,
-    Generation,
-    Illegal,
-    Lost,
-    Members,
-    Number,
-    RunState,
-    Steps,
-)
+from samebits.store.log.entries import ELECTIONS_KEPT, Entry, Generation, Members, RunState, Steps
+from samebits.store.log.parts import Illegal, Lost, Number
 from samebits.store.log.rules import fold
 from samebits.system import pages
 

@@ -11,11 +11,9 @@ from samebits.store.checkpoints.chains import chain_of, with_needed
 from samebits.store.log.entries import (
     ELECTIONS_KEPT,
     Amended,
-    Checkpoint,
     Ended,
     Entry,
     Generation,
-    Illegal,
     Members,
     Pinned,
     Readmitted,
@@ -33,6 +31,7 @@ from samebits.store.log.entries import (
     Vouched,
     settled,
 )
+from samebits.store.log.parts import Checkpoint, Illegal
 from samebits.trust.doubts import STEPS_TO_LIFT_DOUBT, Doubt
 from samebits.trust.faults import Fault
 from samebits.trust.rechecks import Rechecks

@@ -29,11 +29,8 @@ from samebits.store.log.description import read_sources, read_spec, spec_after, 
 from samebits.store.log.enclosures import copies_of, files_named_in
 from samebits.store.log.entries import (
     Amended,
-    Checkpoint,
-    Descent,
     Entry,
     Generation,
-    Parent,
     Remark,
     Retired,
     Rewound,
@@ -42,6 +39,7 @@ from samebits.store.log.entries import (
     Start,
     Steps,
 )
+from samebits.store.log.parts import Checkpoint, Descent, Parent
 from samebits.store.log.records import (
     STATE_EVERY,
     Flaw,

@@ -9,12 +9,9 @@ from samebits.store.backends.files import Store
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.hashed import format_of
 from samebits.store.log.appending import claim_slot, head_is_stored, record_for
-from samebits.store.log.entries import (
-    Lost,
-    Rewound,
-    RunState,
-)
+from samebits.store.log.entries import Rewound, RunState
 from samebits.store.log.lease import require_no_other_release
+from samebits.store.log.parts import Lost
 from samebits.store.log.records import (
     Flaw,
     Record,

@@ -22,7 +22,8 @@ from samebits.store.checkpoints.manifests import (
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.log.enclosures import restore_enclosed
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import Record, entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import durable_log

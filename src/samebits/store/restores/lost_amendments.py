@@ -13,7 +13,8 @@ from samebits.store.backends.files import Store
 from samebits.store.checkpoints.folders import all_past_the_log
 from samebits.store.checkpoints.manifests import Manifest, has_the_amendments_of, manifest_name
 from samebits.store.checkpoints.self_description import intact_description
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import Record, scan
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.intents import (

@@ -11,7 +11,8 @@ from samebits.errors import Damaged
 from samebits.store.backends.files import Store
 from samebits.store.checkpoints.manifests import COPIED, PENDING, VOIDED
 from samebits.store.hashed import decode_hashed
-from samebits.store.log.entries import Checkpoint, RunState
+from samebits.store.log.entries import RunState
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import has_entry
 
 

@@ -27,7 +27,8 @@ from samebits.store.checkpoints.links import claim_checkpoints, is_unclaimed
 from samebits.store.checkpoints.manifests import MANIFEST, VOIDED
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.hashed import decode_hashed, encode_hashed
-from samebits.store.log.entries import Checkpoint, Descent, Rewound, RunState
+from samebits.store.log.entries import Rewound, RunState
+from samebits.store.log.parts import Checkpoint, Descent
 from samebits.store.log.records import Record, election_slots, entry_name, head_of, read_ahead
 from samebits.store.restores.intents import (
     Intent,

@@ -7,7 +7,7 @@ from samebits.cluster.protocol.fleet import members
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.fleet.table.table import FleetTable
 from samebits.store.log import rules
-from samebits.store.log.entries import Checkpoint
+from samebits.store.log.parts import Checkpoint
 from tests.cluster.simulation import fleets
 from tests.cluster.simulation.fleet_hosts import LEAVES, MANY_LEAVES
 from tests.cluster.simulation.promises import Broken

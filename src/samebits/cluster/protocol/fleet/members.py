@@ -16,7 +16,8 @@ from samebits.cluster.protocol.placement import logged_host
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.thinning import with_thinning
 from samebits.fleet.shape import Shape
-from samebits.store.log.entries import Generation, Members, Quarantined, RunState
+from samebits.store.log.entries import Generation, Members, RunState
+from samebits.store.log.parts import Quarantined
 from samebits.trust.authors import with_authors
 from samebits.trust.faults import share_cores
 

@@ -23,7 +23,7 @@ from samebits.fleet.table.table import FleetTable, WholeStep
 from samebits.optim import matrices, newton_schulz, optimizer
 from samebits.spec import Spec
 from samebits.store.checkpoints.retention import save_due
-from samebits.store.log.entries import Checkpoint, Place
+from samebits.store.log.parts import Checkpoint, Place
 
 MOST_SAVES = 2  # under way, beyond which a step that is due for another waits
 IDLE_STEPS = 3  # and a watchdog, for which a host may be unable to finish a leaf
