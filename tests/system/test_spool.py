@@ -105,3 +105,15 @@ def test_a_disk_that_crawls_is_given_up_though_no_one_write_is_late(monkeypatch)
     monkeypatch.setattr(spool, "LATENCY", 0.0)
     monkeypatch.setattr(os, "pwrite", crawl)
     assert [cache.put(b"frame") for _ in range(7)][-1] is None
+
+
+@pytest.mark.filterwarnings("error::pytest.PytestUnraisableExceptionWarning")
+def test_a_process_that_can_start_no_thread_closes_a_file_quietly(monkeypatch):
+    def refuse(*_):
+        raise RuntimeError("can't start new thread")
+
+    spooled = (kept := Spool(0, 80)).put(bytes(10))
+    monkeypatch.setattr("_thread.start_new_thread", refuse)
+    assert spooled.read() == bytes(10)
+    del spooled
+    assert kept.on_disk == 0

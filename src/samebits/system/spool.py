@@ -9,6 +9,7 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future, wait
+from contextlib import suppress
 from functools import partial
 from typing import Any, TypeVar
 
@@ -80,7 +81,8 @@ class _Segment(_Room):
     def __del__(self) -> None:
         """Even to close a file can wait for the disk. `threading` has locks that may be held."""
         super().__del__()
-        _thread.start_new_thread(list.clear, ([vars(self).pop("file")],))
+        with suppress(RuntimeError):  # With no memory for a thread, it is closed here.
+            _thread.start_new_thread(list.clear, ([vars(self).pop("file")],))
 
 
 class Spool:
