@@ -1,7 +1,5 @@
 # The 9B job on a real fleet
 
-Nothing here has run on more than one real host. Figures are worked out from that host's ([fleet-memory.md](fleet-memory.md)), unless they are called measured. 64 hosts and their store cost nine core-hours a minute.
-
 ## The questions
 
 One machine holds only three such hosts, and the job needs twenty.
@@ -10,120 +8,133 @@ One machine holds only three such hosts, and the job needs twenty.
 2. What share of their solo rates do the hosts deliver, and what does the loss of half cost?
 3. Does a step that met a fault get the same digest in another layout?
 
-## The smallest run that answers them
+## The run
 
-The lines below cost over 1,000 core-hours, and about 550 can be spent. Nearly all of that is leaves, at 0.7 core-hours each, so the run has 72 rows a step in place of 128.
-It begins on 32 hosts, since most hosts idle through the first two steps. The other 32 join for step 4.
+It was made once, at commit 72f5bbfc, with `benchmarks/targets/llama-9b.toml`: `int8-max`, integer sums, Muon, the delay, spot checks and rows of 8,192 tokens.
+The hosts had 8 Zen 4 vCPUs, 31 GiB and 24 GB of free disk, and 16 machines of 2 vCPUs ran one MinIO. Alone, the hosts took a median of 245 s a row (161 to 335).
 
-## The start
+A leaf costs 0.75 core-hours, and 706 were left. So a step had 72 rows in place of 128, after a ramp of 8, 8 and 48. The run began on 32 hosts, since most hosts idle through the first two steps.
 
-A leaf takes L seconds. That is 305 to 313 on Zen 4 (measured), and may be about half of it on Zen 5.
+| Step | Committed, s after the launch | Hosts | Loss | What it met |
+|--:|--:|--:|--:|---|
+| 1 | 1,004 | 32 | 12.53 | two tries, and the initial save, which took 404 s |
+| 2 | 2,014 | 64 | 12.54 | two tries, a silent loss of 3, their return, and a join of 32 |
+| 3 | 2,204 | 64 | 12.37 | the same, since it was open beside step 2 |
+| 4 | 3,241 | 59 | 12.10 | a notice of 30 s for 5, a join of 2, a silent loss of 5, joins of 5 and 1, and a notice of 120 s for 3 |
+| 5 | 3,380 | 59 | 11.63 | the same |
+| 6 | 4,724 | 30 | 11.32 | a silent loss of 29 of 59 |
+| 7 | 5,573 | 30 | 12.57 | nothing |
 
-| | Seconds from the launch | With L = 305 |
-|---|---|--:|
-| initial states, and every host's weights | 90 | 90 |
-| the initial full save, at 400 to 300 MB/s | 30 + 370 to 490 | 400 to 520 |
-| step 1: two tries and the update | 120 + 2 L | 730 |
-| step 2, and step 3's leaves beside it | 150 + 4 L to 5 L | 1,370 to 1,680 |
-| step 3 | about 190 + 5 L | 1,720 |
-| each later step of 128 rows, on 64 hosts; on 32 | 40 + 2 L; 70 + 4 L | 650; 1,290 |
+**It took seven steps, not eight.** The budget could pay for step 8 or for a replay, and I chose the replay.
+All seven were in one generation. No process was killed for memory, though a host used 29.8 GiB during the rebuild of half, where the planner allows 29.0.
 
-**The initial save is not on the critical path.** I had expected it to be, but step 1's two tries hide it while L is over 140 to 200 s. A quicker host would wait for it, once in a run, so "no step waits for a full save" still has that exception.
-The path is the four tries, one after another, whatever their rows. No leaf of step 2 is given out before step 1's commit any more, so none is thrown away.
+The loss jumped in step 7, and the gradient's norm went from 7.8 to 16.8 and 64 in steps 5 to 7. I take that for an overshoot, from a warm-up of ten steps with late gradients on drawn tokens, but nothing here shows it.
+Step 7's weights were fetched before the loss of half, so that loss can't be the cause.
 
-| Option | Leaves' times until step 3 is committed |
+| | Mean hosts | Delivered share | Tokens/s |
+|---|--:|--:|--:|
+| steps 4 to 7, from commit to commit | 41 | 49.8% | 701 |
+| the same seconds, counting only the parts of leaves that lie in them | 41 | **47.5%** | 667 |
+| steps 4 and 5, from step 4's first leaf to step 6's | 59 | **47.1%** | 961 |
+| 1,230 calm seconds after the rebuild, in which no host lacked a leaf | 30 | 71.9% | 736 |
+
+The first line is flattered by 134 s of step 4's leaves, which ran before step 3's commit. **The least acceptable share, 50%, is missed,** as is the goal of 70%.
+At 47%, 256 such hosts would train 4,100 tokens/s, or 4.9B tokens in two weeks. At the calm 72% it would be 7.5B. The target's 10B would take 95% of these hosts' solo rates, so it needs faster hosts too.
+
+| Change | What it cost |
 |---|---|
-| 128 rows from the start | 10 |
-| a ramp of 56 rows, as it was | 6 |
-| **a ramp of 8 rows:** the other 56 hosts take step 3's leaves during step 2's tries | 5, and step 4's leaves fill the last |
-| step 2's tries beside step 1's | Not built. Neither try reads the state's quanta, so no bit would change. But a try's name has their hash, and every check of a working copy compares it. It would save up to 2 L, once in a run. |
+| a joiner's start, until it had the weights | 66 to 152 s of its own time, and 95 to 137 when 32 came at once |
+| a notice of 30 or 120 s | the leavers' leaves in hand. No other host's leaf was lost. |
+| a silent loss of 3 of 32 | Heirs had the states after 37 s. But 17 of the other hosts' 21 leaves of step 3 were computed again. |
+| a silent loss of 5 of 61 | 48 s, and 20 leaves |
+| the loss of half | 202 s, and 26 of the survivors' 30 leaves. That is about 350 s of their time: under their step of 800 s, but over the goal of 120. |
 
-The fleet thus idles for most of the first 730 s, which costs 110 core-hours. To start with fewer hosts would save half of that, but a host keeps its first shape, and one for 32 hosts recomputes 5% more.
+## The replay
 
-## The store
+REPLAY
 
-| GB | Through step 8 | Through step 10 |
-|---|--:|--:|
-| the initial state | 147 | 147 |
-| increments of 10, and up to 20 for the first two | 100 | 120 |
-| saved totals: two files for each shard, of 1.1 bytes a value | 20 | 20 |
-| files that a lost owner or leader wrote, and another wrote again | 15 | 15 |
-| **all** | **282** | **302** |
+## Where the time goes
 
-**So 350 GB is safe for this run, with no change of rule.** Its replay needs more, as told below. A fleet makes no timed saves, and the store's limit of bytes allows the first interim one after step 10 to 12, as increments have 8.5 to 10 GB. `checkpoint.keep` plays no part until then.
-A second full save would not fit, since the first base stays until that is committed. These would begin one:
+This is the largest size that the budget allowed. The tables are from `python -m benchmarks.timeline`.
 
-- `--until`, the run's last step, or an amendment. So end the hosts with `--last`, which kills them.
-- A file that the store has lost, or a void.
-- A generation that leaves the fleet's step, as on fewer than about 20 hosts. `--min-hosts 24` has them wait.
+**Steps 4 to 7 took 3,369 s. The limit is 1,680 s:** their rows over the solo rates of the hosts that were alive, with nothing for recomputation, the update or the traffic. That is twice the limit.
+The solo rate is itself about 40% of the processor's int8 peak ([fleet-memory.md](fleet-memory.md)).
 
-A long run can't fit 350 GB. Two bases and the twelve increments between them are 414 GB, and spot checks and `checkpoint.keep` hold more bases. I didn't make bases rarer for a small store: each further increment costs every heir of a loss of half 9 s.
+| Seconds after the commit before, mean of steps 4 and 5 | Half of the hosts | 90% | The last | The tail |
+|---|--:|--:|--:|--:|
+| its last leaf is computed, backups included | 160 | 453 | 534 | 81 |
+| its totals are whole | 466 | 501 | 523 | 22 |
+| they are in the store | 468 | 503 | 524 | 21 |
+| its updates are prepared | 538 | 548 | 576 | 28 |
+| it hears of the commit | 588 | 588 | 588 | 0 |
+| it has the new weights | 630 | 635 | 656 | 21 |
 
-## The loss of half
+A leaf took 336 s, and the slowest 1% took 488. Two steps overlap, so the next table covers all of the time, and not only that up to the 90%.
 
-Each survivor rebuilds 140M values. With k increments after the base:
+| Of the hosts' time | Steps 4 and 5 | Step 6 | Step 7 | Of the cores' time | Steps 4 to 7 |
+|---|--:|--:|--:|---|--:|
+| in a leaf that counted | 63.8% | 72.8% | 68.5% | passes, with their coding | 71.7% |
+| in a leaf whose frames were lost | 11.0% | 19.1% | | sums, updates, rebuilds and weights | 5.7% |
+| in a leaf when the host was taken, or the run ended | 5.1% | 7.3% | 6.0% | the kernel and the tunnel | 4.0% |
+| waiting for the commit, with no leaf left | 11.1% | | 4.9% | stolen by other tenants | 5.7% |
+| waiting for weights | 5.2% | | 19.2% | waiting for the disk | under 0.1% |
+| starting, leaving, between leaves, and in backups | 3.9% | 0.7% | 1.2% | idle | 12.9% |
 
-| Cost | Seconds | Can leaves hide it? |
-|---|--:|---|
-| all heirs read 74 + 5 k GB, at 400 MB/s | 185 + 13 k | Yes. The two open steps have at least four leaves left for each survivor. |
-| Muon and the update again, at the real host's 75 core-seconds | 9 k, or twice that with half of the time stolen | No, but a slow heir's extra time is hidden too. |
-| leaves that the lost hosts had in hand, at half a leaf for each survivor | L / 2 | no |
-| leaves that neither a spool nor a saved total has | 0 to L | no |
+A host sent 28 MB/s, of a link of about 300. Its disk read 14 MB/s and wrote 27.
 
-At step 7, that is 210 s or more. **So expect it to be within one step, but over the goal of 120 s.** The leaves in hand alone are over that. The delivered share counts them as the lost hosts' time.
+**Why the last were last.** In three steps the last leaf was over 1.2 times slower than the others, and in step 4 it had been given out again. Where I looked, the slow hosts had 20 to 45% of their time stolen.
+
+## What it showed, and what was changed
+
+None of these changes has met a fault on real hosts. A small job with the same proportions, or a simulation, gave their gains.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Each silent loss cost up to a leaf of the whole fleet. | Senders had given up delivered frames before any total was saved. Their share of the disk was under 1 GB, since all else was reserved at its peak. Less than 10 of the 20 GB were usually in use. | Frames use whatever is free, and owners are warned first. 2.2 leaves a loss became 0.1 ([fleet-disk.md](fleet-disk.md)). |
+| A leaf whose frames were lost ran to its end. | Nothing stopped it. | It stops. |
+| In step 7, 21 of 30 hosts idled for up to 470 s, though step 8 was open. | They had no room for the weights' differences, and only a claim would have moved their copy on. | An idle host moves on by itself. |
+| All hosts got new weights 24 to 57 s after a commit. | Owners with stolen time each sent a difference 63 times. | Other hosts serve a late one. This isn't timed ([calm-step.md](calm-step.md)). |
+| A second try's 8 leaves went to hosts that had never been timed, and took 435 s where the known hosts took 257 to 326. | No time counted as the shortest. | It doesn't, and backups go by a leaf's progress. |
+
+**My wrong guesses.** I expected saved totals to hide a silent loss, since the small tests had room for their frames. I expected a leaf to take 1.14 times the solo time, as on a host alone, and it took 1.38 times.
+And I expected step 2's second try to begin at once, but step 3's leaves had taken the hosts.
+
+## What stands in the way
+
+1. **A leaf in the fleet takes 1.38 times the solo time,** which caps the share at 72%. Recomputation is about half of that, and the rest is the owner's work, the tunnel and stolen time. So the goal of 70% needs hardly any fault to cost anything, or more memory.
+2. **A lost host's leaf in hand** is 5 to 7% at this rate of changes, and only shorter rows would cut it.
+3. **72 rows on 59 hosts** leave no slack for a leaf that is given out late. The job's own 128 should hide most of the 11% that waited for commits.
+
+If the changes above remove the lost frames and the waits for weights, steps 4 and 5 would have had about 59%. That is worked out, not measured.
+
+Two figures that users see were wrong here, and still are. `status` said that 96% of the time was kept, because no step was calm enough to compare with. `plan` expects 1,210 s a step on 30 hosts, where calm hosts took 800.
 
 ## The lines
 
-Start 64 hosts of 8 vCPUs and 31 GiB, and 16 of 2 vCPUs for one MinIO, set up as in [fleet-on-one-machine.md](fleet-on-one-machine.md#the-lines-for-the-real-fleet). `$NEW` is a Python with this release and `[s3]`, and `$I` is the host's index. Run everything in this release's checkout.
+Set the machines up as in [fleet-on-one-machine.md](fleet-on-one-machine.md#the-lines-for-the-real-fleet). `$NEW` is a Python with this release and `[s3]`, and `$I` is the host's index.
 
 ```sh
-JOB="--config benchmarks/targets/llama-9b.toml"
+JOB="--config benchmarks/targets/llama-9b.toml --set train.batch=72 --set train.ramp=[[2,8],[3,48]]"
 
-# 1. On all hosts at once, while the store starts. It takes about three minutes.
+# 1. On each host, before it joins. It takes about three minutes.
 $NEW -m benchmarks.network.target solo $JOB > solo-$I.out
 
-# 2. On all hosts at once, in the background, with one START: the Unix time 190 + 5 L seconds from now.
+# 2. On hosts 0 to 31 at once, and on the others 1,850 s later. START is 2,050 s after the launch.
 PYTHONPATH=$PWD/benchmarks/timeline/hook:$PWD $NEW -m benchmarks.spot.machine \
-    --hosts 64 --seed 19 --changes 10 --half-at 2400 --index $I --start $START -- \
+    --hosts 64 --seed 28 --changes 6 --half-at 1440 --index $I --start $START -- \
     $NEW -m benchmarks.network.target join $JOB --run s3://runs/nine --interface eth0 \
     --min-hosts 24 --last 8 --linger 20 > new-$I.out 2>&1
 
-# 3. On one host, once step 8 is in the log. Then end line 2 everywhere, and gather the files.
+# 3. On one host, at the end.
 $NEW -m benchmarks.network.target log s3://runs/nine > new-log.out
 $NEW -m benchmarks.network.shares solo-*.out new-*.out
 $NEW -m benchmarks.timeline solo-*.out new-*.out
 
-# 4. N is the first step that met a silent loss. Make room in the store, as below.
-#    Then on all 64 hosts, once `status` says that the run is down:
-$NEW -m samebits replay s3://runs/nine --from $N --to $N --scratch s3://runs/replay \
-    --min-hosts 64 --address eth0 --set checkpoint.every=1000 --set layout.link_gbit=2.4 > replay-$I.txt 2>&1
+# 4. On 26 hosts, once `status` says that the run is down.
+$NEW -m samebits replay s3://runs/nine --from 3 --to 3 --scratch s3://runs/replay \
+    --min-hosts 26 --tp 4 --address eth0 --set cluster.watchdog=1800
 ```
 
-That plan has notices of 120 s for 4 and 3 hosts, and of 30 s for 4 and 1. Six go silent after 321 s, which should be in step 4. Five joins bring 17, and then 31 of 63 go silent.
-
-- L is about 1.14 times line 1's `row_seconds`. With quicker hosts, take `--changes 6 --half-at 1300`, or the run would end before the loss of half.
-- **Check in the first minute that the first generation has all 64 hosts,** since its shapes are for life. If it has far fewer, start again under another name.
-- **Line 4 first saves step N - 1 in full,** which is 147 GB more. So either have 450 GB, or delete the run's `cluster/totals/` and its increments from step N on. For N = 4 that leaves 345 GB in use. The run can't be resumed after that, so fetch line 3's output first.
-- **End line 4 once it prints `step N ... equal`.** It then begins another full save, for which there is no room.
-- A replay takes the other step, with stages. `plan` gives it nine, 28.6 GiB a host, and 700 s. On 32 hosts that is 16 stages and 1,750 s. It first reads the base and N - 1 increments, in about 500 s.
-
-| With L = 305 | Minutes | Core-hours |
-|---|--:|--:|
-| line 1 | 3 | 27 |
-| steps 1 to 3 | 29 | 260 |
-| until the loss of half, in step 7 | 40 | 360 |
-| the rest of step 7, and step 8 | 33 | 300, or 160 if the lost machines are given back |
-| the replay | 21 | 190 |
-
-`--set train.batch=64` in `JOB`, with the quicker plan, would about halve the last three rows. But a host then has one leaf a step, so a slow one costs more of the share.
-
-## The rehearsal
-
-All four lines ran once on one machine against MinIO, with eight hosts of one rank, 5.5M parameters, `--seed 4 --changes 6 --speed 30` and `--last 10`. Its leaves needed `benchmarks/spot/quick_leaves`.
-
-- It took ten steps, and made no full save but the first. Steps 3 and 4 took as long as later ones, so the ramp brought no second try.
-- Step 5 met every kind of loss and two lost leaders, and took 70 s, since the time-outs weren't 30 times shorter too. Two hosts replayed it with two stages and TP 2, to the same digest.
-- Its increments took 0.9 times a full save's room on the disk. At 9B that would be 135 GB in place of 120, and 317 in all.
-- I had missed that a replay saves the state from which it starts.
-
-No line has run with eight ranks a host, or with the whole model.
+- I paused and restarted the first three silent hosts by hand, and put their times and the late hosts' into the files' lives before line 3.
+- The store held about 230 GB after step 5, of which 147 are the initial state. A second full save wouldn't have fitted, so end the hosts with `--last`, and not with `--until`.
+- A host keeps its first shape. The first 32 thus recomputed about 5% more than hosts that begin among 64.

@@ -99,9 +99,9 @@ class Timeline:
             return "passes" if is_first else "passes done twice"
         if _is_in_unfinished_leaf(host, now):
             return "passes cut short"
-        if not host.leaves or now < host.leaves[0].began:
+        if all(now < host.first("ready", at) for at in range(step + 2)):
             return "starting"
-        if now > host.leaves[-1].ended and host.life.taken < math.inf:
+        if now >= host.life.warned and all(x.ended <= now for x in host.leaves):
             return "leaving"
         unclaimed = [at for at in (step, step + 1) if now < self._last_claims.get(at, math.inf)]
         claimed = [x.step for x in host.leaves if x.began > now and _has_claim(host, x, now)]

@@ -78,3 +78,16 @@ def test_the_logged_times_add_up_through_changes():
     times = [x for x in world.promises.entries if isinstance(x, Steps)][-1].records[0].times
     assert times.kept + times.waiting + times.starting == pytest.approx(world.now - began, abs=0.3)
     assert times.waiting > 2 and times.starting > 0.4
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue")
+def test_lost_time_shows_although_no_step_is_calm():
+    kept = FleetTimeKept(Times(), RecentTimes(), 0.0)
+    kept.on_hosts("abcd", "abcd", {}, 0.0)
+    kept.on_workers(4, 0, 0.0)
+    kept.on_ready(0.0)
+    record = StepRecord(1, 1.0, 1.0, 1, 20.0, "", rows=(2,) * 4, compute=(10.0,) * 4)
+    for now in (20.0, 40.0, 60.0):
+        kept.on_change()
+        kept.on_step(record, 0.0, False, now)
+    assert kept.times.shares()["kept"] < 0.75
