@@ -37,6 +37,20 @@ The same job ran again, with a row alone taking 12.3 s, which is 259 GFLOP/s a c
 
 We kept the constants. A `BUSY` of 0.61 would fit the first line, and put the second above all of its steps.
 
+## The 9B run
+
+A fixed idle share was the wrong form: it made the 9B job's calm step half as long again as it was. Hosts idle for the update and the traffic, and those don't grow with a leaf's length.
+So the passes now count once, and the work beside them 2.5 times. All rows were used for that fit, so none is a test of it.
+
+| | Calm steps, s | With 30% idle | Now |
+|---|---|--:|--:|
+| 2B on 12 hosts, first run | 56.3 | 54.6 | 56.8 |
+| 2B on 12 or 13, second run | 58 | 52.3 or 48.3 | 54.6 or 50.5 |
+| 2B on 9 | 55 to 78 | 69.2 | 71.9 |
+| 9B on 30 | 800 | 1,210 | 914 |
+
+A job without the delay has no Muon, so its projection is now shorter too. No real run has tested that.
+
 ## Cores without a replica
 
 A host has no more replicas than it gets leaves of two open steps. For the recipe's job on 16 hosts that is six, which left two of eight cores idle, so that 15 hosts were projected to be faster.

@@ -107,7 +107,8 @@ And I expected step 2's second try to begin at once, but step 3's leaves had tak
 
 If the changes above remove the lost frames and the waits for weights, steps 4 and 5 would have had about 59%. That is worked out, not measured.
 
-Two figures that users see were wrong here, and still are. `status` said that 96% of the time was kept, because no step was calm enough to compare with. `plan` expects 1,210 s a step on 30 hosts, where calm hosts took 800.
+Two figures that users see were wrong here. `status` said that 96% of the time was kept, because no step was calm enough to compare with. That is still so.
+`plan` expected 1,210 s a step on 30 hosts, where calm hosts took 800, and has been [fitted again](planning-a-fleet.md#the-9b-run).
 
 ## The lines
 

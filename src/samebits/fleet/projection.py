@@ -15,11 +15,11 @@ from samebits.planning.steps import StepSeconds
 from samebits.runtime.recomputed_blocks import computed_twice
 from samebits.spec import Spec
 
-# Fitted on one run of the 2B model on 12 real hosts.
+# Fitted on real runs of the 2B model on about 12 hosts, and of the 9B model on 30.
 FRAME_BYTES = 0.45  # of each value of a leaf's gradient
 DIFFERENCE_BYTES = 0.2  # of each weight's change in a step
 COST_OF_MUON = 2.7  # its products, with the update, over their arithmetic at training's rate
-BUSY = 0.7  # the part of the cores' time that is neither idle nor stolen
+WAITING = 2.5  # what the work beside the passes costs a step, over its own time on all cores
 
 BYTES_A_DOUBLING = 1 / 16  # of a parcel's leaves, whose sums then need half a bit more
 
@@ -46,7 +46,7 @@ def expected_step(
     muon = COST_OF_MUON * sum(map(newton_schulz.flops, shapes)) / (a_core * cores * hosts)
     sent = traffic(spec, shape, hosts, leaves)
     compute, beside = leaf * leaves / hosts, muon + sent * CORE_SECONDS_A_BYTE / cores
-    total, a_round = max((compute + beside) / BUSY, sent * byte), leaf * shape.replicas
+    total, a_round = max(compute + WAITING * beside, sent * byte), leaf * shape.replicas
     if spec.train.delay:  # With few leaves, two steps last one leaf and its update together.
         total = max(total, (a_round + beside + sent * byte) / 2)
     else:  # All wait for the last leaf, and then for the new weights. No real run has tested this.
