@@ -23,7 +23,10 @@ static void on_bus_error(int number, siginfo_t *info, void *context) {
     const int flags = MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, before = errno;
     int is_ours = 0;
     for (Mapping *each = guard.mappings; info->si_code == BUS_ADRERR && each->start; each++)
-        if (each->start <= at && at < each->stop) is_ours = each->lost = 1;
+        if (each->start <= at && at < each->stop) {
+            each->lost = 1;
+            is_ours = 1;
+        }
     void *page = (void *)(at - at % guard.page);
     if (!is_ours || mmap(page, guard.page, PROT_READ | PROT_WRITE, flags, -1, 0) == MAP_FAILED) {
         sigaction(number, &guard.earlier, NULL);
