@@ -51,7 +51,13 @@ At 47%, 256 such hosts would train 4,100 tokens/s, or 4.9B tokens in two weeks. 
 
 ## The replay
 
-REPLAY
+**Step 3 got the same digest, 4b2739e3320be480, in another layout.** In the run it had TP 8 on 32 to 64 hosts, lost 3 owners and 17 leaves, and had totals handed to joiners.
+The replay had 26 calm hosts with TP 4 and two threads a rank, at commit 2056af1b. It took the fleet's step too, so nothing has compared that step with lockstep or the reference at this size.
+
+It took 1,202 s and 80 core-hours: 291 s to load the base and two increments, until 380 for the weights, until 1,125 for 48 leaves, and the rest for the update. A host used at most 27.3 GiB, and 16 GB of its disk.
+I would rather have replayed step 6, which lost half of the hosts. That would have left two minutes of the budget, for a try that couldn't be repeated.
+
+The cluster was held for two hours, and cost 673 core-hours.
 
 ## Where the time goes
 
