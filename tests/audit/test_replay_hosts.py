@@ -12,6 +12,8 @@ import pytest
 
 import samebits
 from samebits import Refused
+from samebits.audit.scratch import Request, agree_on_head
+from samebits.store import open_store
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command, contents, rewrite, with_step
 from tests.store.writer import flip
@@ -197,3 +199,13 @@ def test_a_scratch_store_never_answers_for_other_steps_or_kernels(run, config, t
     with pytest.raises(Refused, match="has another step 9 than when"):
         replay()
     assert earlier().result == "equal"
+
+
+def test_a_scratch_store_that_names_no_release_answers_for_nothing(tmp_path):
+    ours, store = Request("head", "spec", 1, 2, None, None), open_store(tmp_path)
+    assert agree_on_head(store, ours, []).release == samebits.__version__
+    written = json.loads((file := tmp_path / "replay.json").read_text())
+    del written["release"]
+    file.write_text(json.dumps(written))
+    with pytest.raises(Refused, match="with release=unknown and not"):
+        agree_on_head(store, ours, [])

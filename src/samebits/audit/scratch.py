@@ -47,7 +47,7 @@ class Request(Struct, frozen=True):
     seed: str | None
     is_down: bool = False  # whether its job had died, and so deletes no checkpoint
     isa: str | None = None  # only if it replaces the kernels
-    release: str = __version__
+    release: str = "unknown"  # until `agree_on_head`, and if the stored request lacks it
 
 
 def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> Request:
@@ -57,6 +57,7 @@ def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> Request
             raise Refused(f"A replay never writes to the run. Choose a --scratch outside {run}.")
     if last_index(scratch) >= 0:
         raise Refused(f"{scratch.url} holds a run. Choose an empty place for --scratch.")
+    ours = msgspec.structs.replace(ours, release=__version__)
     try:
         first = msgspec.json.decode(
             scratch.claim(_REQUEST, msgspec.json.encode(ours)), type=Request
