@@ -55,6 +55,9 @@ class Replicas:
     def pause(self, is_paused: bool) -> None:
         pass
 
+    def keep_going(self, goes_on: bool) -> None:
+        pass
+
 
 def install(seconds: float) -> None:
     process.Replicas = partial(Replicas, seconds)
