@@ -45,7 +45,7 @@ def costs(folder: str, worker: Worker) -> list[tuple[float, float]]:
         worker.optimizer.finish_loading()  # renews the checksums, and takes the digest
 
     def save(step: int) -> None:
-        worker.snapshot().write(open_store(folder), step, 1)
+        worker.state.snapshot().write(open_store(folder), step, 1)
 
     found = []
     for step in range(1, REPEATS + 1):

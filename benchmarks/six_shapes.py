@@ -2,7 +2,7 @@
 
     python -m benchmarks.six_shapes --cores 16 pytorch int8 int8-full:layout.tp=4
 
-A side is `pytorch`, or a precision with any overrides. Each line has the tokens a second, the GiB
+A side is `pytorch` or a precision, with any overrides. Each line has the tokens a second, the GiB
 and the last digest. Unlike `benchmarks.compare`, this doesn't compare the digests itself.
 """
 
@@ -36,7 +36,7 @@ def main(sides: list[str], names: list[str], cores: int | None, seconds: float) 
             precision, *overrides = side.replace("pytorch", "bf16").split(":")
             workload = Workload.read(SHAPES[name], [f"train.precision={precision}", *overrides])
             timed = timed_steps(workload, len(chosen), seconds)
-            if side == "pytorch":
+            if side.startswith("pytorch"):
                 run = run_peer(workload, chosen, timed, best(workload, len(chosen)))
             else:
                 run = run_ours(workload, chosen, timed)

@@ -71,7 +71,7 @@ def main(
     def work(host, rank, memory, process):
         worker = Worker(job, layout, memory, process, budget)
         schedule = worker._checks._schedule = InTurns(budget, block)
-        worker.initialize()
+        worker.state.initialize()
         marks = []
         for step in range(1, WARM_UP + 2 * pairs * block + 1):
             worker.step(step)

@@ -2,11 +2,11 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import Any
 
 from samebits.cluster.host import fleet_processes
 from samebits.fleet import coding
 from samebits.fleet.compute.memory import ComputeMemory
+from samebits.fleet.compute.orders import NO_LEAF, Order
 from samebits.fleet.host import process
 from samebits.fleet.messages import LeafResult, TryId
 from samebits.fleet.transfers import Frame, Term
@@ -21,33 +21,48 @@ class Replicas:
     def __init__(self, seconds: float, loop: Loop, memory: ComputeMemory, *_: object) -> None:
         self._seconds, self._loop, self._shards = seconds, loop, shards_of(memory.spec)[::-1]
         self._running: TryId | None = None
+        self._leaves: tuple[int, ...] = ()  # of its parcel, so far
         self._is_abandoned = False
 
     def free(self) -> int:
         return self._running is None
 
     def run(
-        self, id: TryId, _: object, leaf: int, __: int, on_frame: Any, on_result: Any, *___: object
+        self,
+        id: TryId,
+        attempt: object,
+        leaf: int,
+        copy: int,
+        on_frame: Callable[[Frame, bytes], None],
+        on_result: Callable[[LeafResult | None], None],
+        request: object = None,
+        on_observed: object = None,
+        rows: tuple[int, ...] = (),
+        earlier: tuple[int, ...] = (),
+        is_last: bool = True,
     ) -> Callable[[], set[str]]:
         def go_on(burst: int) -> None:
             if self._is_abandoned or burst == BURSTS:
                 self._running = None
-                on_result(None if self._is_abandoned else LeafResult(1.0, 1, {}, (), self._seconds))
+                has_result = not self._is_abandoned and leaf != NO_LEAF
+                on_result(LeafResult(1.0, 1, {}, (), seconds) if has_result else None)
                 return
             first, last = (len(self._shards) * each // BURSTS for each in (burst, burst + 1))
-            for shard in self._shards[first:last]:
+            for shard in self._shards[first:last] if is_last else ():
                 for use in shard.uses:
-                    terms = (Term(leaf, use),)
+                    terms = tuple(Term(each, use) for each in self._leaves)
                     on_frame(Frame(id, shard.number, terms, 0, (), coding.checksum(b"")), b"")
-            later(self._seconds * (1 - FORWARD) / BURSTS, partial(go_on, burst + 1))
+            later(seconds * (1 - FORWARD) / BURSTS, partial(go_on, burst + 1))
 
         later: Callable[..., None] = self._loop.later
+        seconds = 0.0 if leaf == NO_LEAF else self._seconds
         self._running, self._is_abandoned = id, False
-        later(self._seconds * FORWARD, partial(go_on, 0))
+        self._leaves = Order(0, id.step, attempt, leaf, copy, request, rows, earlier).leaves
+        later(seconds * FORWARD, partial(go_on, 0))
         return set
 
     def abandon(self, id: TryId, only: int | None = None) -> None:
-        self._is_abandoned |= id == self._running
+        self._is_abandoned |= id == self._running and only in (None, *self._leaves)
 
     def hold(self, is_held: bool) -> None:
         pass

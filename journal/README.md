@@ -33,6 +33,8 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [The smaller fixes of release 0.4.0, and what its fixes cost](fixes-of-0.4.0.md)
 - [Checking the fixes of 0.7.0](checking-the-fixes-of-0.7.0.md)
 - [The stored bug scripts on 0.7.0](stored-scripts-on-0.7.0.md)
+- [Compatibility of 0.7.0 with the six releases before it](compatibility-of-0.7.0.md)
+- [Reviewing the last changes of 0.7.0](reviewing-0.7.0.md)
 - [The further notes of release 0.7.0](notes-of-0.7.0.md)
 
 ## Arithmetic and kernels
@@ -159,6 +161,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Continuing a published model with the delay](continuing-with-a-delay.md)
 - [Checking 0.5.0 against the earlier releases](checking-0.5.0.md)
 - [Figures that left the page of benchmarks](earlier-benchmarks.md)
+- [0.7.0 against 0.6.0 and the first complete commit](old-against-new-0.7.0.md)
 - [Freed buffers, and the room for a load](freed-buffers.md)
 - [The notes of release 0.4.0, in full](notes-of-0.4.0.md)
 - [The promise check of 0.5.0](promise-check-of-0.5.0.md)
@@ -177,6 +180,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Tests that failed only sometimes](racy-tests.md)
 - [The 9B job with rows of 8,192 tokens](rows-of-8192-on-real-hosts.md)
 - [Two weeks on one machine](two-weeks-on-one-machine.md)
+- [A long fleet](a-long-fleet.md)
 - [The watchdog counts moves](counting-moves.md)
 - [Encrypting the traffic between hosts](encryption.md)
 - [A host needs only the run and its data](a-host-needs-only-the-run.md)
@@ -186,6 +190,9 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 
 - [The fleet's step on real hosts, and where its time goes](real-2b-fleet.md)
 - [The 9B job on a real fleet](real-9b-fleet.md)
+- [What the real fleets left to mend](after-the-real-fleets.md)
+- [Release 0.7.0 on real fleets](real-fleets-of-0.7.0.md)
+- [Adopting 0.7.0, as a new team would](adopting-0.7.0.md)
 - [Timing the fleet's step on one machine](fleet-on-one-machine.md)
 - [Leading a fleet](fleet-leader.md)
 - [The fleet's messages and its entry in the log](fleet-messages.md)
@@ -208,6 +215,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [A fleet of 256 hosts](fleet-of-256.md)
 - [What `plan` and a start say about the fleet's step](planning-a-fleet.md)
 - [Checking the fleet's step from the outside](checking-the-fleets-step.md)
+- [Checking 0.7.0 with everything at once](checking-0.7.0.md)
 - [What the fleet's step leaves of lockstep](lockstep-caches.md)
 
 ## The store and audits

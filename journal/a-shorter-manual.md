@@ -33,6 +33,19 @@ This one asked whether the reader must know it before samebits tells them. Commi
 What samebits can't detect, what it does silently, the stored bytes and the upgrade steps stayed. The cost is that a reader of the log's format needs two source files, and that
 the checks in `tests/promises/` hold the protocol to some details that the manual no longer promises. I compared the cut sections with the modules' docstrings, and not sentence by sentence with their code.
 
+## The third pass
+
+The fleet's step brought the docs back to 55,300 words by `wc -w`. This pass took out about 3,200, and the release's last additions brought the docs to 52,500, so it missed 50,000. About 2,600 of the 3,200 only moved.
+
+| What left the manual | Where it stands now |
+|---|---|
+| The cost model's formulas, the fleet's rules for memory, disks and slow hosts, the protocol's counts, and the table of folders | in a `README.md` beside the code, since only those who change that code need them |
+| Figures that had no command beside them | in [the earlier benchmarks](earlier-benchmarks.md#figures-that-left-the-guides) |
+| Three more tables and lists of options | in `--help` |
+| Second and third statements of one fact, as of what integer sums cost | on one page, with links from the others |
+
+Of the rest, 14,100 words are the canonical order and 5,900 the formats and the benchmarks. To reach the goal, the guides' tested programs or their limits would have had to go, and I judged both worth their words.
+
 ## The merges
 
 Behaviour was to stay as it is. Under that rule, the estimates don't hold:

@@ -12,7 +12,7 @@ The fleet has ten machines, which is what the budget allows. With seed 1 it keep
 
 ## The run
 
-The code was 78b23ad8, on Zen 5 hosts of 8 vCPUs and 31.1 GiB. The job had 16 rows, int8, integer sums, Muon, the delay and `layout.stages = 2`. [spot_machine.py](experiments/spot_machine.py) played 16 changes.
+The code was 78b23ad8, on Zen 5 hosts of 8 vCPUs and 31.1 GiB. The job had 16 rows, int8, integer sums, Muon, the delay and `layout.stages = 2`. spot_machine.py played 16 changes.
 The store was MinIO on 20 machines of one vCPU, without parity. That was a poor choice: each host used one of them, and read only 60 to 80 MB/s in the one load that we sampled.
 
 A calm step took 22 to 24 s on ten hosts, and 30 to 35 s on seven. These are the gaps between two steps that held a change:

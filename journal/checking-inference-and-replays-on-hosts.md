@@ -1,6 +1,6 @@
 # Checking inference and replays on several hosts
 
-A helper who wrote neither feature used both from the guides. Hosts were processes on three cores of one machine, with folders or MinIO as stores, and tiny models but for SmolLM2-135M-Instruct. Each case ran once.
+A model tester who wrote neither feature used both from the guides. Hosts were processes on three cores of one machine, with folders or MinIO as stores, and tiny models but for SmolLM2-135M-Instruct. Each case ran once.
 
 ## `eval`, `score` and `generate` with `--scratch`
 

@@ -77,7 +77,7 @@ After the fixes, the round with a flapping host (seed 8) and the one with two ra
 
 ## The second check
 
-Another helper, who also wrote none of the step, repeated those storms and added `--hardships`. Five cores ran four to eight storms at once, so these are no timings.
+Another model tester, who also wrote none of the step, repeated those storms and added `--hardships`. Five cores ran four to eight storms at once, so these are no timings.
 The step changed meanwhile, so each group of storms names its commit. From seed 6 on, all but the long run had `--with unhurried`: slow leaves, and no opening rounds.
 
 | Seed | Store | Job and rounds | Faults | Steps in fleets | Broken |
@@ -166,7 +166,7 @@ A command that is killed at its first write to a bucket leaves an empty, hidden 
 
 ## The third check
 
-AdamW with the delay was allowed during these storms, and is refused again. A third helper aimed at what was newest. The machine's load was 70 to 250, so these are no timings. All storms had `--with unhurried`, and all but seed 56 `poisoned_pages`:
+AdamW with the delay was allowed during these storms, and is refused again. A third model tester aimed at what was newest. The machine's load was 70 to 250, so these are no timings. All storms had `--with unhurried`, and all but seed 56 `poisoned_pages`:
 a host recycles arrays from 4 kB on and overwrites each as it is freed, so a late reader gets wrong bits at once, and not once in a month.
 `broad` has four matrices of 2M values. In seeds 51 and 52 they were 64 rows high, which is too few for tiles, and from seed 54 on 256.
 
@@ -242,7 +242,7 @@ That record wasn't kept, so this cause is inferred. The check now holds a record
 
 ## The fourth check
 
-A fourth helper aimed at six additions, and wrote none of them. Eight shared cores ran three to six storms at once, so these are no timings.
+A fourth model tester aimed at six additions, and wrote none of them. Eight shared cores ran three to six storms at once, so these are no timings.
 
 | Promise in protocol.md or layout.md | What checks it |
 |---|---|

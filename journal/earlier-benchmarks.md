@@ -509,7 +509,7 @@ The first four rows were measured on a busy Zen 4 machine. Their commands are mo
 
 ## The accuracy of `plan`
 
-`plan` was fitted to the 2B model on 16 hosts. For the 64 Zen 5 hosts [above](#many-hosts), whose cores sustain 360 to 380 GFLOP/s in int8 over links of 2.4 Gbit/s, it gave these steps:
+`plan` was fitted to the 2B model on 16 hosts. For the 64 Zen 5 hosts above, whose cores sustain 360 to 380 GFLOP/s in int8 over links of 2.4 Gbit/s, it gave these steps:
 
 | Job | `plan`, s | Against the measured step |
 |---|--:|---|
@@ -532,3 +532,120 @@ Each row adds up three runs of `--changes 2`, with `--seed` 1, 2 and 3, on an AM
 | 1056 | 90 s | 84% | 93, 82, 78% |
 
 Two or three of the lost points are hosts that idle after their notice. `status` sees those only with `cluster.notice`. `plan --preemptions 180` predicts 92% with these links.
+
+## Figures that left the guides
+
+These stood in the manual without their commands, and were not measured again for release 0.7.0.
+
+### Each precision on each processor
+
+`samebits kernels` names your [instruction set](../docs/reference/kernels.md). These are rough rates of whole steps, from [the benchmarks](../docs/benchmarks.md#one-host-against-pytorch) and from this page.
+
+| Processor | Against | `bf16` | `int8` | `int8-full` | What `int8-max` adds |
+|---|---|--:|--:|--:|---|
+| AMD Zen 5, `avx512bf16`, as Zen 4 has | PyTorch's bf16 | 1.5 to 2 | 2 | 2 to 2.5 | not timed |
+| Intel with `amx` | PyTorch's bf16 | 0.5 | 1 or more | 1.5 or more | Muon in a fifth of the time, in [a prototype](next-precision.md#muon) |
+| Intel with `avx512vnni` | our `fp32` | 1 | 2 | 2.5 | Muon, and long rows' forward attention, in a third of the time |
+| `avx2`, such as AMD Zen 3 | our `fp32` | 1 | 1.3 | 1.4 | those two in about two thirds of the time |
+
+### Recomputing activations
+
+The sizes are for a layer of `benchmarks/nine_billion.toml`, on a row of 8,192 tokens.
+
+| `plan` shows | Every block also recomputes | MiB that a layer keeps | Forward arithmetic that is repeated |
+|--:|---|--:|--:|
+| 0% | | 1,328 | 0% |
+| 25% | cheap values, such as norms and gates | 1,312 | 0% |
+| 50% | products, but for attention's operands | 288 | 53% |
+| 75% | attention's operands | 192 | 63% |
+| 100% | attention | 128 | 77% |
+
+### Others
+
+- Halving `layout.micro_batch` on one host saved up to a quarter of the memory, and cost 5 to 25% of the speed.
+- In a simulation of the 9B job with the delay, one leaf for each host delivered 8% less than one and a half, and half a leaf over a third less.
+- The cipher takes about 0.1 s of a core for each GB, on a processor with VAES (`python -m benchmarks.network.links`).
+
+# What was measured again for 0.7.0
+
+## One host against PyTorch, in 0.6.0
+
+Rates are tokens/s, on 16 of a Zen 5 machine's 32 vCPUs, with the others idle. Each is the mean of two runs, which differed by up to 17%.
+The lead [may be far smaller on an idle Zen 4](three-times-pytorch.md#the-table-against-pytorch-is-still-owed).
+
+| Model | Tokens a step | PyTorch, bf16 | `int8` | `int8-full` | Times PyTorch | GiB, in that order |
+|---|--:|--:|--:|--:|--:|--:|
+| Llama, 5.5M | 16,384 | 54,442 | 120,962 | 123,918 | 2.2, 2.3 | 5.5, 1.8, 1.6 |
+| Llama, 125M | 16,384 | 3,440 | 8,142 | 8,640 | 2.4, 2.5 | 4.7, 11.2, 8.8 |
+| distilgpt2, 82M | 8,192 | 3,970 | 8,090 | 10,440 | 2.0, 2.6 | 3.8, 6.2, 5.5 |
+| six layers of the 2B model | 4,096 | 766 | 1,334 | 1,375 | 1.7, 1.8 | 10.6, 14.8, 15.4 |
+| TinyLlama, 1.1B | 4,096 | 408 | 726 | 742 | 1.8, 1.8 | 22.2, 30.7, 28.7 |
+| six layers of Qwen3-0.6B | 8,192 | 774 | 1,608 | 2,200 | 2.1, 2.8 | 9.6, 11.6, 10.4 |
+
+## Published models, without bf16 instructions
+
+| Task | Cores | Runs | Ours | The other | Which is |
+|---|---|--:|--:|--:|---|
+| `lora` on 1.1B, tokens/s | 8 of a busy Zen 3 | 1 and 2 | 153 | 78-90 | PEFT in float32, compiled |
+| `held-out` on 1.1B, tokens/s | the same | 1 and 2 | 176 | 138-174 | transformers in float32 |
+| `decode` on 1.1B, tokens/s | 2 of a busy Ice Lake | 3 | 10.4-11.6 | 6.7-7.5 | llama.cpp, Q8_0 |
+| | 8 of a Zen 3 | 3 | 27-29 | 44-50 | the same |
+| `decode` on 135M, tokens/s | the same | 3 | 102-115 | 189-214 | the same |
+| `start` on 135M by `from_torch`, seconds to the end of step 1 | the same | 1 | 25.4 | 6.8 | `samebits.pretrained` |
+
+Neither processor has instructions for bf16, with which PyTorch would be faster. llama.cpp is the copy in llama-cpp-python 0.3.38, built for the machine. Both sides decode 96 tokens after 512, but it chooses no tokens.
+With only AVX2, as on Zen 3, we read twice its bytes for a token.
+
+## Other costs, in 0.5.0 and 0.6.0
+
+These were measured on busy AMD machines.
+
+| What | Figure | Command |
+|---|---|---|
+| Matrix products on one core | 54 to 95% of its peak, with a median of 75% | `kernels --precision P` |
+| Digests and checksums | 0.9% of a step | `overhead benchmarks/small.toml --cores 2 --precision bf16` |
+| Spot checks | charged 0.9% of a step; a host sent 60% more bytes | `spot_checks benchmarks/small.toml --block 4 --pairs 8 --set train.precision=bf16` |
+| Saving and loading | 87% and 102% of the disk's own rate | `storage FOLDER --gib 1` |
+| Rows that are 90% padding | 68 to 87% of packed rows' rate | `padding --ranks 3 --steps 4` |
+| Memory, in bytes a parameter | about 0 for `verify`, `fork`, `diff` and `export`; 2 for `eval`, 18 for `reference`, 27 for `replay` | `memory` |
+| Recovery of a tiny model | 0.6 to 1.9 s after a kill, and about 17 s after a silence | `recovery --hosts 4 --ranks 1 --repeats 3 --minutes 1` |
+| 30,000 steps through 1,362 changes of hosts | all equalled the reference; a step slowed from 50 to 67 ms | `long_soak --steps 30000 --changes 1400 --timeout 1.5` |
+| Drift, if replicas' gradients are added in rank order | after 300 steps on 4, 16 or 64 ranks, 96% of the weights differ from one process's | `drift drift.svg` |
+
+## Real fleets on Zen 4, before release 0.7.0
+
+The 2B job ran on 9 to 15 hosts of 8 Zen 4 vCPUs, through six of [a spot fleet's changes](../docs/benchmarks.md#a-spot-fleet) in 24 minutes. It had 24 rows, `int8-full` and spot checks.
+Each column is one run, on the same hosts. The 23 steps that both runs took had equal digests. The journal has [the commands](fleet-on-one-machine.md#the-lines-for-the-real-fleet) and [where the time went](real-2b-fleet.md).
+
+| | The fleet's step | Lockstep, in release 0.6.0 |
+|---|--:|--:|
+| delivered share | **44%** | 35% |
+| tokens/s | 814 | 643 |
+| share of calm steps | 50% | 66% |
+| time kept | 88% | 53% |
+| longest step, s | 130 | 298 |
+
+On the fleet's step, notices of 30 and 120 s cost under 5 s, and joins of five and six hosts cost 22 to 27 s. A silent loss of six hosts, with a join just after it, cost 90 s.
+The step was tuned on this same series of changes, and ran at commit 66f4d4d4, without the present rules for slow hosts. Other tenants took 8% of the cores' time in its run, and 5% in the other. The store was slow: a full save took 90 to 232 s.
+
+So **a calm fleet is slower on the fleet's step than in lockstep.** That also holds with AdamW and no delay, in `python -m benchmarks.spot --hosts 4 --changes 4 --gap 160`.
+Each figure is one run's tokens/s, on four Ice Lake vCPUs of a busy machine, with a change about every second step. The journal has [the two jobs](fleet-without-the-delay.md#against-lockstep).
+
+| Model's width | Calm: the fleet's step | Lockstep | Through changes: the fleet's step | Lockstep |
+|---|--:|--:|--:|--:|
+| 512, without parcels | 1,185 | 1,510 | 304 | 237 |
+| 1,024 | 1,738 | 1,934 | 1,700 | 1,457 |
+
+No reported save was lost when power was cut just after it, on loop devices under a directory and under MinIO.
+
+### The first 9B fleet
+
+`benchmarks/targets/llama-9b.toml` took seven steps on up to 64 hosts of 8 Zen 4 vCPUs and 31 GiB, with no stages and no kill for memory. A step had 72 rows of 8,192 tokens, and a host alone took a median of 245 s a row.
+
+| | Mean hosts | Delivered share | Tokens/s |
+|---|--:|--:|--:|
+| two steps through three joins, two notices and a silent loss of five | 59 | **47%** | 961 |
+| 20 calm minutes after the loss of half | 30 | 72% | 736 |
+
+A leaf counts for the part of it that lies in the timed stretch. The silent loss of half cost about 350 s. A step that met a silent loss and joins got the same digest when 26 calm hosts replayed it with another TP degree, which took 20 minutes.
+This is one run, at commit 72f5bbfc. There, each silent loss also had other hosts' leaves computed again, since frames got little of the disk. The journal has [the commands, and where the time went](real-9b-fleet.md).

@@ -16,8 +16,8 @@
 A run's graph is the stored one. A job with another graph takes it only if the run recorded an equal hash, and the version of samebits, PyTorch or transformers has changed.
 With equal versions, another graph proves an edit that the hash missed, so it is refused. Anything else is refused too, and `stored_job` goes on.
 
-[model_hash.py](../src/samebits/job/model_hash.py) walks from the model through attributes, closures, defaults, classes and the globals that the user's functions name. A library's functions count by name.
-[script.py](../src/samebits/job/script.py) adds the user's loaded files, and the user's functions that were patched into a library.
+model_hash.py walks from the model through attributes, closures, defaults, classes and the globals that the user's functions name. A library's functions count by name.
+script.py adds the user's loaded files, and the user's functions that were patched into a library.
 
 These were weighed and not built:
 

@@ -88,7 +88,7 @@ counts where it meets the data class by class, or is read at a target. One that 
 ## From a list of suspicious terms to a list of harmless ones
 
 That last rule named the terms that count, and passed all others. So `(tanh(x).sum(-1) - score) ** 2` passed, and so did any use of a hidden state. Each has evidence in the graph: a value that
-was never compared meets the data. [loss_terms.py](../src/samebits/exporting/loss_terms.py) now passes only what is known, and the user names the class for the rest.
+was never compared meets the data. [loss_terms.py](../src/samebits/interop/export/loss_terms.py) now passes only what is known, and the user names the class for the rest.
 
 | A term | Why it is known |
 |---|---|

@@ -141,8 +141,8 @@ An independent check found both, in tests with made-up frames.
 
 ## What remains
 
-- A delivered frame that an heir has asked for keeps its file until it has arrived, outside the sure share.
+- A delivered frame that an heir has asked for keeps its file until it has arrived, outside the sure share, unless [a state is starved](after-the-real-fleets.md#a-state-on-a-full-disk).
 - These hosts had memory to fall back on. A 9B host among 64 has none, so a disk that fills or fails later costs that host.
 - A state's file is closed on the host process's loop, which a slow disk holds up.
-- No whole 9B host has run with the disk shared in this way. A state that finds the disk full of frames waits a second for them to go, and then takes memory.
+- No whole 9B host has run with the disk shared in this way.
 - No test had a real disk that was slow, nor a real shortage of page cache.

@@ -59,3 +59,24 @@ Outside CI, a venv without bytecode under `PYTHONDONTWRITEBYTECODE` made each pr
 
 The rest is spread widely. In a sample of 333 tests, without the storms, builds and `tests/fleet`, the simulator had 25% of the CPU time, `frozen` 18% and `training` 13%. The profile of a fleet's schedules
 has no function over 7%. So 20 minutes will take a run's own figures, and `make test-all` now lists the 40 longest tests.
+
+## From 26 minutes
+
+**CI is probably limited by its CPU time, and 20 minutes would need about a quarter less.** A whole run took 1,569 s, with about 170 before the first test.
+A random 169 tests took 2.9 CPU-seconds each, on two crowded cores. That makes 37,000 for the suite. With the builds and the fresh clone, it is about all that 32 cores give in that time.
+
+In that sample the simulator had 33% of the time, and imports 17%. No function of the simulator had over 6% of its time by itself.
+
+| Change | Gain |
+|---|---|
+| The packages are installed while the fresh clone compiles the C module. Before, both runs compiled it at once, and pip went on only then. | One compilation, and the shorter of the two waits. No whole run was timed. |
+| Eight more cases of 90 to 120 s start first. | At most that long a tail. Not measured. |
+
+These were tried and left:
+
+- **Debian's Python.** The one on the PATH was built without profile guidance. 25 schedules took 3.2, 3.6 and 3.7 s with it, and 2.9, 2.8 and 3.1 s with Debian's 3.11.2.
+  I took that for a sure gain, and was wrong: many tests train on `pydoc`, whose text differs between releases of Python.
+  `test_fifty_steps_agree_with_pytorch[adamw]` then has an error of 3.3e-4, over its limit of 2e-4. It passes there with the text of 3.11.7.
+  `PYTHON=/usr/bin/python3 .ci/run` would need tests with a text of their own.
+- **Rarer collections** in the simulator: 3.1, 3.3 and 2.9 s, against 2.9, 2.8 and 3.1.
+- **A tenth of the seeded schedules** would save about six minutes, by that share. But it tests less.

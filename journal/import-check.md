@@ -5,7 +5,7 @@ exported graph at all: a hook on a gradient, a counter in an attribute, a branch
 
 **The choice.** Before a new run's first step, both sides compute on the run's first rows, and a difference is a refusal
 ([reference/imports.py](../src/samebits/reference/imports.py)). Guards refuse what one step can't show, such as a counter that acts at step 100
-([guards.py](../src/samebits/models/pytorch/guards.py), [state.py](../src/samebits/nn/state.py)).
+([guards.py](../src/samebits/interop/pytorch/guards.py), state.py).
 
 | Question | Chosen | Why not the other way |
 |---|---|---|

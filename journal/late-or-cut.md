@@ -3,7 +3,7 @@
 ## The problem
 
 On real hosts, four generations ended with "Connection timed out" between ranks that were alive, and sound hosts were quarantined
-([the runs](the-2b-model-on-real-hosts.md#open)). Their agents had gone on answering the leader. Starved cores had [shown it once too](starvation.md#what-is-left).
+([the runs](the-2b-model-on-real-hosts.md)). Their agents had gone on answering the leader. Starved cores had [shown it once too](starvation.md#what-is-left).
 
 Links relied on `TCP_USER_TIMEOUT`. On loopback, two kinds of live peer set it off:
 

@@ -26,6 +26,9 @@
 - A run that 0.4.0 or earlier went on with after a wrong result is unproven. Train it on another machine, or run `samebits vouch` if you mended it then.
 - Stop a job before another tool copies a backup over its run, or use `samebits restore`.
 - New data is refused for a key that has no effect, a file with more than tokens, or a `documents` token that only starts texts. If held-out data may share text with the training data, set `data.allow_overlap = true`.
+- `prepare`, `score` and `eval` refuse a list of numbers that was saved as text, in a field whose name ends in `ids` or `tokens`. Save it as a list.
+- An `--out` that ends in `/`, or that is a folder in a bucket, is refused. Name a file.
+- `replay` and `inspect` refuse a used scratch store once any of its steps has been rewound, and `inspect` also after an amendment. Give a new one.
 - Only the script's process reads a dataset class, in turns with callbacks. Compute slow rows beforehand, and raise `cluster.watchdog` for slow callbacks.
 - After a feed's function has raised, restart the script or the notebook's kernel.
 - A harmless patch, or a wrapper that makes its own mask or positions, may need `export --as-class transformers.NAME`.
@@ -35,9 +38,9 @@
 ## Smaller changes
 
 - **Commands.** `restore` works even under a live job. `fork` needs no config, and a replacement host no base model. `status` takes several runs, and its `--json` has the `current` hosts. `report --signers` checks signed receipts. `plan` and a start say why a job doesn't take the fleet's step. `eval`, `score`, `generate` and `export` show progress while they read weights. SkyPilot has an example.
-- **Replays on many hosts** no longer save the states that they start from and end with.
+- **Replays on many hosts** no longer save the states that they start from and end with. A replay says if the log has held-out losses or norms, which it doesn't compare, and its receipt lists them as `not_compared`.
 - **Buckets.** An `s3://` address works for [most files](../docs/guides/buckets.md#other-files). Requester pays, object locks and deletions in Azure work, and increments take far fewer requests to read.
 - **Data.** `prepare` divides a corpus with `--part`, and reads tokenized datasets. Megatron's boundaries and wider types are read. Hosts compare the rows of a dataset class that has a `fingerprint`.
 - **Faults.** Frequent losses bring saves forward, and end the job with code 75 if nothing can be saved. A slow store now slows training. Sound machines void a wrong step of any age, if its release and rows are the same.
 - **Speed.** With AMX, int8 products are about 1.6 times as fast. Decoding one prompt in int8 is about 15% faster. Long rows in pipeline stages get a faster layout, and so does LoRA on short rows, for more memory. With integer sums, a step whose gradient doesn't fit its quanta is computed twice.
-- **Lockstep.** Every joiner now gets a share of the state at once. With the delay, a few could own none at first.
+- **Lockstep.** Every joiner now gets a share of the state at once. With the delay, a few could own none at first. If the others have no room for a leaver's state, it waits until its deadline to hand that over to a replacement.

@@ -113,7 +113,7 @@ And I expected step 2's second try to begin at once, but step 3's leaves had tak
 
 If the changes above remove the lost frames and the waits for weights, steps 4 and 5 would have had about 59%. That is worked out, not measured.
 
-Two figures that users see were wrong here. `status` said that 96% of the time was kept, because no step was calm enough to compare with. That is still so.
+Two figures that users see were wrong here. `status` said that 96% of the time was kept, because step 1 counted as calm. That is [mended](after-the-real-fleets.md#the-time-kept).
 `plan` expected 1,210 s a step on 30 hosts, where calm hosts took 800, and has been [fitted again](planning-a-fleet.md#the-9b-run).
 
 ## The lines

@@ -54,6 +54,32 @@ One run each, on MinIO behind 12 MB/s, for step 5 of 47M parameters, from a kill
 - Reading the time-outs found a bug in training. After a load of over two watchdogs, every host had "computed no leaf" for that long, and those that the job could spare were left out. The simulated fleet then got no further. That clock now starts after the load.
 - A replay from step 1 past that step still saves the initial state, as its increments' base. To borrow the run's would leave the initial weights unchecked.
 
+### A used scratch store
+
+The first host's head stands for all later ones. We first refused it only if a step had been trained again and had come out otherwise, so that a live run's void would stop no late host.
+That left three stale answers. With no `--to`, steps that were rewound and not trained again still passed. So did steps that came again with the same digest, whatever else their records said. And `inspect` took the next step apart under a spec that had since been amended.
+Now the rule reads the entries, and not the steps: any rewind since that head to before the last step refuses it, and so does another spec for that step. A late host is thus refused if a live run voids one of the replay's own steps, which is the cost.
+
+A replay that is under way doesn't look at the run again. Its receipt names its head, and a rewind just after its end would be no different.
+
+### When the run deletes the borrowed checkpoint
+
+A late host couldn't read the manifest, so it began another scratch run from an earlier state. With `--min-hosts 2` it then waited for ever, even if the first had finished.
+
+| Option | Verdict |
+|---|---|
+| Copy the checkpoint | It is 147 GB at 9B, which borrowing was built to spare. |
+| Let the late host join | It may have nothing to load, and a failed load ends the scratch run for all. |
+| **Copy only the manifest, and let the host follow the log** | Chosen. It compares the others' steps for itself, and joins once they have a full save. If their job dies first, it begins earlier, as they must. |
+
+- I expected the fleet to go on undisturbed. But its next increment finds the base missing, and a new generation begins, on the state that the hosts still have.
+- A state that was computed again, on the way round a damaged checkpoint, lies in each host's own temporary folder. My first version noted that one too. By reading, a late host would then have followed hosts that waited for it.
+
+### Held-out losses
+
+No replay compares them, and a receipt now says so, as `not_compared`. That is worked out from what the log has and the replay lacks, so it names layers' norms too.
+We didn't build the comparison. Each generation may bring other held-out files and another `eval.batches`, and earlier releases recorded less of that. An error there would accuse a sound run, and tell its owner to rewind weights that are right.
+
 ### Receipts
 
 A receipt names a head, which fixes every digest before it. The report compares each step's digest then and now, and doesn't

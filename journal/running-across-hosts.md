@@ -30,6 +30,7 @@ Tensor parallelism over TCP existed for training, and all hosts read their weigh
 - Tickets in the store make the groups. A dead host's ticket costs its group one failed dial, and the living take new ones. Spares and late hosts need no further rule.
 - A host that finishes closes its links while a peer may still be waiting for a third. So it first stores the result, and a host that loses a peer looks there.
 - The transport waits for a frozen process for ever, since its kernel answers. So hosts send beats.
+- A spare left after ten minutes, even while a group worked. A group's first host now rewrites a file twice a minute, and each change begins the spare's ten minutes again. Waiting whenever an earlier group is full would need no file, but never ends if all of that group die.
 - A new group reads the weights again, and begins at the first token. Going on from the last token would need the tokens in the store.
 
 One token's sum has one row, so its reduce-scatter gave all the work to one host, and then took a second round trip. Sending every subtree to every host took SmolLM2-135M from 139 to 96 ms a token, in one run each.

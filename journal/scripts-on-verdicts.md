@@ -21,7 +21,7 @@ Why the unchanged scripts have no scene:
   It needed no change. Of five more tries, four passed, and the tester's own limit of 60 s cut one off under load.
 
 The unchanged 4.17 passes without its scene: there the bad machine comes second, and is rightly refused before it trains.
-So `found/run 4` itself does not pass. The restored copy is a fair replacement, provided that the new bug is fixed or listed as open.
+So the unchanged scripts do not all pass. The restored copy is a fair replacement, provided that the new bug is fixed or listed as open.
 
 ## After the row hashes were undone
 

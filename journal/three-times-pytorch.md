@@ -111,7 +111,7 @@ These are all those runs, in tokens/s. The time ran out before the rest.
 | billion, with no saves until the end, for lack of disk | 147 | 579 | 596 | 11% |
 | vocabulary | 515 | 971 | | 2% |
 
-**Don't quote these ratios.** They run from 1.4 to 4.1, and the ones over 3 come from a slow peer: on an idle Zen 4, [PyTorch ran](benchmarks-of-0.2.0.md#amd-zen-4) M at 3,330, gpt2 at 4,661 and billion at 440.
+**Don't quote these ratios.** They run from 1.4 to 4.1, and the ones over 3 come from a slow peer: on an idle Zen 4, [PyTorch ran](benchmarks-of-0.2.0.md) M at 3,330, gpt2 at 4,661 and billion at 440.
 Two or three rounds of the cut shapes on four busy cores were as unsteady, with 1.5 to 3.5 times PyTorch in int8, and 1.6 to 3.9 in `int8-full`.
 
 PyTorch's set-up for the new shape was tuned only on its cut form, in single runs. With compiled blocks it made 938 and 934 tokens/s, with the whole model compiled 954, uncompiled 855, and with tcmalloc 735.
@@ -132,3 +132,32 @@ The table of 0.5.0, from a busy Zen 4, gave 1.9 to 2.4 in int8, and 2.6 to 3.2 i
 | layers | 744; 797; 736 | 1,417; 1,390; 1,277 | 1,617; 1,449; 1,301 |
 | billion | 365; 392; 424 | 781; 744; 707 | 786; 801; 683 |
 | vocabulary | 842; 803; 745 | 1,476; 1,646; 1,569 | 2,156; 2,231; 2,169 |
+
+## The table for 0.7.0
+
+Three hosts of 8 Zen 5 vCPUs each had 24 minutes. These are all the runs, in tokens/s. Each job's last digest was the same in its three runs. The hypervisor took at most 4% of the time.
+
+| Job | PyTorch | `int8-full` | `int8-max` |
+|---|--:|--:|--:|
+| S | 32,044; 32,748; 29,835 | 79,663; 70,645; 76,535 | 77,089; 75,930; 80,233 |
+| M | 1,839; 1,934; 2,114 | 5,234; 5,525; 4,426 | 5,605; 5,633; 5,293 |
+| gpt2 | 2,678; 3,483; 2,347 | 5,716; 6,554; 6,102 | 4,288; 5,795; 5,662 |
+| layers | 396; 396; 398 | 1,039; 1,063; 1,017 | 922; 954; 953 |
+| billion | 179; 192; 206 | 460; 440; 437 | 439; 491; 441 |
+| vocabulary | 599; 565; 511 | 1,294; 1,287; 1,235 | 1,321; 1,337; 1,366 |
+
+Against PyTorch's best run, the medians of `int8-full` are 2.3, 2.5, 1.8, 2.6, 2.1 and 2.1 times as fast. These hosts have half of the cores of 0.6.0's table, and the two large jobs didn't save, so the tables show no gain between the releases.
+
+I expected `int8-max` to win on `layers`, which has rows of 2,048. It lost in every round, as it did on gpt2. It always ran just after `int8-full`, so the order may play a part. Heads of 80 and 64 also leave its blocks of 128 part empty. Neither guess was tested.
+
+| Goal | Measured on Zen 5 | |
+|---|---|---|
+| three times PyTorch on each shape | 2.3 to 2.7 in `int8-full`, and 2.1 to 2.9 in `int8-max` | missed on all |
+| 2.5 times with AMX | | no such machine could be had |
+| Muon in 60% of the time | 0.182, 0.162 and 0.159 s against 0.276, 0.256 and 0.242 on 2,560 squared; 0.301, 0.297 and 0.294 against 0.472, 0.483 and 0.461 on 2,560 by 7,168 | 61 to 66%: missed |
+| LoRA at twice PEFT | 440, 475 and 474 against 232, 236 and 221 | 2.0: just met |
+| a held-out pass at twice transformers | 1,153, 1,289 and 1,503 against 451, 477 and 481 | 2.7: met, but the peer is not compiled |
+| decoding at 1.1 times llama.cpp | 32.7, 32.8 and 43.3 tokens/s on 1.1B; 173, 142 and 139 on 135M | llama.cpp was not run there |
+| `from_torch` adds half of its 20 to 45 s | 18.3, 16.3 and 17.5 s, on 135M | [nothing was changed](limits-of-the-kernels.md#the-start-of-an-import): missed |
+
+Muon's figures are Newton-Schulz alone, by `experiments/next_precision/muon_times.py 8 2560x2560 2560x7168`. Each is the best of three, and an Ice Lake gave the same bits.

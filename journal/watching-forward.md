@@ -4,7 +4,7 @@
 and missed the rest. They also compared the process's generators, so another thread's draws were blamed on the model.
 
 **The choice.** A profile hook notes the code that one pass runs, apart from samebits, PyTorch, NumPy and Python's library. Whatever that code can reach
-by the names in it is compared before and after a second pass ([state.py](../src/samebits/nn/state.py)). For an `nn` model the two graphs must be equal
+by the names in it is compared before and after a second pass (state.py). For an `nn` model the two graphs must be equal
 too, which finds a clock. A built-in model runs no such code, and is traced once.
 
 Comparing the graphs alone would miss a counter that acts at step 100. Following every attribute would reach loggers and other people's caches.

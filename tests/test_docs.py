@@ -16,6 +16,7 @@ from tests.jobs import ROOT
 from tests.models import folders
 
 PAGES = [ROOT / "README.md", *sorted((ROOT / "docs").rglob("*.md"))]
+NOTES = sorted((ROOT / "src").rglob("*.md"))
 
 
 def blocks(page, language):
@@ -65,7 +66,7 @@ def leads_somewhere(page, path, anchor):
 
 @pytest.mark.parametrize(
     "page",
-    [*PAGES, ROOT / "CHANGELOG.md", ROOT / "journal" / "README.md"],
+    [*PAGES, *NOTES, ROOT / "CHANGELOG.md", ROOT / "journal" / "README.md"],
     ids=lambda page: page.name,
 )
 def test_a_pages_links_lead_somewhere(page):
@@ -100,6 +101,7 @@ def test_the_changed_block_learns_its_sentence(tmp_path):
 
 
 @pytest.mark.slow
+@pytest.mark.starts_first
 def test_dpo_starts_from_no_margin_and_learns_to_prefer_brief_answers(tmp_path):
     folders.stand_in(base := tmp_path / "HuggingFaceTB/SmolLM2-135M-Instruct")
     lines = run(tmp_path, sys.executable, "examples/dpo.py", "run", "brief").splitlines()

@@ -5,12 +5,14 @@ Every step, and every redone one, must equal the reference, which is never amend
 amendment's step, from a config with the same change.
 """
 
+import os
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -18,7 +20,9 @@ import click
 
 import samebits
 from benchmarks.fleet import Oracle
+from benchmarks.long_soak import fleets_step
 from benchmarks.long_soak.churn import LASTING, Churn
+from benchmarks.long_soak.commands import timed
 from benchmarks.long_soak.gauges import PERIODS, Figures, Period, table, time_commands
 from samebits.results.record import StepRecord
 from samebits.store.log.run_log import RunLog
@@ -38,13 +42,14 @@ sources.noise = {kind="zipf", weight=0.5}
 
 def amendments(steps: int) -> list[str]:
     """One follows each period but the last. The run begins as one of 95% of `steps`."""
+    has_stages = fleets_step.VARIABLE not in os.environ
     return [
         "optimizer.lr=5e-4",
         "data.sources.noise.weight=0.1",
         f"train.skip=[{steps // 2}, {steps // 2 + 1}]",
-        "layout.stages=2",
+        "layout.stages=2" if has_stages else "optimizer.beta2=0.99",
         "optimizer.clip=0.5",
-        "layout.stages=1",
+        "layout.stages=1" if has_stages else "optimizer.momentum=0.9",
         f"train.steps={steps}",
         "train.seed=5",
         "optimizer.weight_decay=0.05",
@@ -67,19 +72,20 @@ class Forks(Oracle):
         self.config.write_text(CONFIG)
         self.overrides = [f"train.steps={steps * 95 // 100}", *overrides]
         self.digests, self.abandoned = [], False
-        self._folder = folder
+        self._folder = folder / "reference"
+        self._folder.mkdir()
 
     def follow(self, url: str) -> None:
         made, step = 0, 0
         while step < self._steps and not self.abandoned:
-            time.sleep(1)
+            time.sleep(min(1 + self._steps / 4000, 30))
             state = RunLog.open(url).state
             ends = [each.after for each in state.amendments[made:] if each.after is not None]
             step = min([*ends, state.step, step + 2000])
-            run("reference", *self._job(made), "--threads=1", "--until", step)
+            timed(["reference", *self._job(made), "--threads=1", "--until", step], self._folder)
             if step in ends:
                 made += 1
-                run("fork", self._folder / str(made - 1), *self._job(made))
+                timed(["fork", self._folder / str(made - 1), *self._job(made)], self._folder)
         for link in range(made + 1):
             records = samebits.committed_steps(self._folder / str(link))
             self.digests += [each.digest for each in records if each.step > len(self.digests)]
@@ -107,12 +113,14 @@ def play_period(fleet: Churn, last: int, changes: int, steps: int) -> Figures:
     return period.figures()
 
 
-def train(fleet: Churn, steps: int, changes: int, reference: Future[None], folder: Path) -> None:
+def train(
+    fleet: Churn, steps: int, changes: int, reference: Future[None], gauge: Callable[[], Figures]
+) -> None:
     began, periods = time.monotonic(), []
     with ThreadPoolExecutor(1) as pool:
 
         def report(figures: Figures, summary: str) -> None:
-            periods.append(figures | time_commands(fleet.url, folder))
+            periods.append(figures | gauge())
             print(summary, table(periods), "", sep="\n", flush=True)
 
         tasks = [reference]
@@ -148,6 +156,8 @@ def replay(url: str) -> None:
 @click.option("--set", "overrides", multiple=True, help="Override a key of the job's config.")
 @click.option("--keep", type=Path, help="A new folder for the run. Default: a temporary one.")
 @click.option("--seed", default=0)
+@click.option("--backups/--no-backups", default=True, help="Time those too. They double the files.")
+@click.option("--fleet", "on_fleets_step", is_flag=True, help="On the fleet's step, in int8-max.")
 def main(
     steps: int,
     changes: int,
@@ -156,14 +166,21 @@ def main(
     overrides: list[str],
     keep: Path | None,
     seed: int,
+    backups: bool,
+    on_fleets_step: bool,
 ) -> None:
+    if on_fleets_step:
+        os.environ[fleets_step.VARIABLE] = "1"
+        fleets_step.turn_on()
+        overrides = [*fleets_step.OVERRIDES, *overrides]
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(1) as pool:
         folder = Path(scratch)
         forks, url = Forks(folder, steps, overrides), str(keep or folder / "run")
         with Churn(forks, [f"cluster.timeout={timeout}"], url, hosts, seed) as fleet:
             fleet.callback(setattr, forks, "abandoned", True)
             fleet.wait_for_step(1)
-            train(fleet, steps, changes, pool.submit(forks.follow, url), folder)
+            gauge = partial(time_commands, url, folder, backups)
+            train(fleet, steps, changes, pool.submit(forks.follow, url), gauge)
             print(fleet.check(), flush=True)
             print(run("verify", url), flush=True)
             replay(url)

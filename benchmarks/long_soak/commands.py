@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping, Sequence
 from multiprocessing.context import ForkServerProcess
 from pathlib import Path
 
+from benchmarks.long_soak import fleets_step
 from samebits import cli
 from samebits.store.backends.directory import Directory
 
@@ -60,6 +61,8 @@ def _run(words: list[str], output: Path, tally: Path, environment: Mapping[str, 
     with output.open("w") as file:
         os.dup2(file.fileno(), 1)
         os.dup2(file.fileno(), 2)
+    if os.environ.get(fleets_step.VARIABLE):
+        fleets_step.turn_on()
     for name in REQUESTS:
         setattr(Directory, name, _counted(getattr(Directory, name), tally))
     cli.main(words, prog_name="samebits")

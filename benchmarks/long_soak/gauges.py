@@ -15,7 +15,7 @@ from samebits.store.log.run_log import RunLog
 Figures = dict[str, float]
 MIB = 1 << 20
 PERIODS = 10
-ROLES = {"sb-agent": "agent", "sb-forks": "fork server", "sb-rank": "rank"}
+ROLES = {"sb-agent": "agent", "sb-forks": "fork server", "sb-host": "host", "sb-rank": "rank"}
 
 
 class Period:
@@ -104,12 +104,25 @@ def files_in(folder: Path) -> tuple[int, int]:
     return len(sizes), sum(sizes)
 
 
-def time_commands(url: str, folder: Path) -> Figures:
-    """Beside the running job. A resume takes one step on one host, in a copy of a backup."""
-    backup, copy = folder / "backup", folder / "copy"
+def time_commands(url: str, folder: Path, with_backup: bool) -> Figures:
+    """Beside the running job."""
     costs = {
         "status": timed(["status", url], folder),
         "log --last 20": timed(["log", url, "--last=20"], folder),
+    }
+    if with_backup:
+        costs |= _time_a_backup(url, folder)
+    return {
+        f"command, {name}: {unit}": value
+        for name, cost in costs.items()
+        for unit, value in zip(("s", "requests"), cost, strict=True)
+    }
+
+
+def _time_a_backup(url: str, folder: Path) -> dict[str, tuple[float, int]]:
+    """A resume takes one step on one host, in a copy of the backup."""
+    backup, copy = folder / "backup", folder / "copy"
+    costs = {
         "backup": timed(["backup", url, backup], folder),
         "verify": timed(["verify", backup], folder),
     }
@@ -118,11 +131,7 @@ def time_commands(url: str, folder: Path) -> Figures:
     resume = ["join", f"--run={copy}", f"--until={until}", "--address=127.0.0.1"]
     costs["resume"] = timed([*resume, "--ranks=1", "--threads=1", "--min-hosts=1"], folder)
     shutil.rmtree(copy)
-    return {
-        f"command, {name}: {unit}": value
-        for name, cost in costs.items()
-        for unit, value in zip(("s", "requests"), cost, strict=True)
-    }
+    return costs
 
 
 def table(periods: list[Figures]) -> str:

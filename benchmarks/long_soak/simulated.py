@@ -17,10 +17,14 @@ import click
 import msgspec
 
 from benchmarks.long_soak.churn import LASTING, LOSSES
+from benchmarks.long_soak.fleets_step import shrink_llamas
 from benchmarks.long_soak.gauges import MIB, PERIODS, Figures, table
+from samebits.config import Checkpoints
+from samebits.store.log.entries import Saved
 from samebits.store.log.run_log import RunLog
 from tests.cluster.simulation.chains import with_sums
 from tests.cluster.simulation.disk import Mount
+from tests.cluster.simulation.fleets import as_a_fleet
 from tests.cluster.simulation.world import Host, World
 
 PATIENCE = 600  # simulated seconds for a step or a change
@@ -54,10 +58,11 @@ class Files(UserDict[str, bytes]):
 class Soak:
     """The first leader and one other host last. Each of the others has a new machine."""
 
-    def __init__(self, steps: int, hosts: int, seed: int) -> None:
-        self.world = world = with_sums(World(seed, 2 * steps))
+    def __init__(self, world: World, hosts: int, on_fleets_step: bool) -> None:
+        self.world = (as_a_fleet if on_fleets_step else with_sums)(world)
         world.disk.files = Files()
-        world.step_seconds, world.shortest_increment, world.sweep = 1.0, 0, 30
+        world.step_seconds = 0.1 if on_fleets_step else 1.0  # A fleet's ticks are dear.
+        world.shortest_increment, world.sweep = 0, 30
         self.changes, self._most = 0, hosts
         self._lasting, self._passing = world.launch(LASTING), []
 
@@ -114,6 +119,9 @@ class Soak:
 
         def has_gone_on() -> bool:
             current = world.promises.generations[-1]
+            if current.fleet:
+                has_changed = (host.name in world.promises.at_work) == joins
+                return has_changed and isinstance(world.promises.entries[-1], Saved)
             has_changed = (host.address in current.workers) == joins
             return has_changed and self.last_commit[0] == current.number
 
@@ -146,8 +154,15 @@ def reachable_bytes(roots: list[object]) -> int:
 @click.option("--changes", type=click.IntRange(min=PERIODS), default=5000, help="Of hosts.")
 @click.option("--hosts", type=click.IntRange(LASTING + 1, 6), default=6, help="The most at once.")
 @click.option("--seed", default=0)
-def main(steps: int, changes: int, hosts: int, seed: int) -> None:
-    soak, periods = Soak(steps, hosts, seed), []
+@click.option("--fleet", "on_fleets_step", is_flag=True, help="On the fleet's step.")
+@click.option("--every", type=int, help="Steps between full saves. One in 1,000 is kept.")
+def main(
+    steps: int, changes: int, hosts: int, seed: int, on_fleets_step: bool, every: int | None
+) -> None:
+    if on_fleets_step:
+        shrink_llamas()
+    saves = Checkpoints(every, keep_every=every and 1000 * every, sums=True)
+    soak, periods = Soak(World(seed, 2 * steps, saves), hosts, on_fleets_step), []
     for number in range(1, PERIODS + 1):
         periods.append(soak.play_period(steps * number // PERIODS, changes // PERIODS))
         gc.freeze()  # or the simulator's own records would slow each collection

@@ -24,7 +24,7 @@ from samebits.store.backends.files import Buffer, Store, as_bytes
 from samebits.store.checkpoints.manifests import Manifest, manifest_name
 from samebits.store.checkpoints.shards import BlockRange, Draft, Shard, cut
 from samebits.store.checkpoints.sums import SumsRecorder
-from samebits.store.hashed import BY_CHECKSUM_FORMAT, encode_hashed
+from samebits.store.hashed import MANIFEST_FORMAT, encode_hashed
 from samebits.store.log.parts import Checkpoint
 from samebits.system import pages
 from samebits.zero.integer.coding import AT_ONCE
@@ -167,7 +167,7 @@ def write_chain(
 
 
 def _write(store: Store, manifest: Manifest) -> Checkpoint:
-    data, hash = encode_hashed(manifest, BY_CHECKSUM_FORMAT)
+    data, hash = encode_hashed(manifest, MANIFEST_FORMAT)
     store.create(manifest_name(checkpoint := manifest.checkpoint(hash)), [data])
     return checkpoint
 

@@ -83,4 +83,5 @@ def best(workload: Workload, cores: int, tp: int = 1) -> Setup:
     known = table.get(name, {}).get(workload.peer_precision)
     if not known:
         return Setup(strategy="fsdp2", tp=tp) if tp > 1 else Setup()
-    return Setup.parse(known[min(known, key=lambda tuned: abs(int(tuned) - cores))])
+    setup = Setup.parse(known[min(known, key=lambda tuned: abs(int(tuned) - cores))])
+    return msgspec.structs.replace(setup, threads=min(setup.threads, cores))

@@ -32,7 +32,7 @@ class Change(NamedTuple):
 
 
 class Account:
-    """A step has `rows` rows. Steps are named by their place in `ends`, which has only new ones.
+    """A whole batch has `rows`. Steps are named by their place in `ends`, which has only new ones.
 
     The account runs from the last commit before the first change, and never from the warm-up.
     """
@@ -68,7 +68,8 @@ class Account:
         )
 
     def share(self, steps: Sequence[int]) -> float:
-        return len(steps) * self._rows / self.solo_rows(steps)
+        rows = (min(sum(self.records[step].rows), self._rows) for step in steps)
+        return sum(rows) / self.solo_rows(steps)
 
     def seconds(self, step: int) -> float:
         return self.ends[step] - self.ends[step - 1]

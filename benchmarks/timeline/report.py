@@ -11,13 +11,13 @@ from benchmarks.timeline.hosts import Host, Leaf, Window
 
 TICK = 0.1  # seconds between looks at what a host was doing
 SLOW = 1.2  # times a step's median leaf
-PHASES = (  # with the moment that ends each on a host, and how many steps later that is named
-    ("its last leaf is computed", "computed", 0),
-    ("its totals are whole", "summed", 0),
-    ("they are in the store", "stored", 0),
-    ("its updates are prepared", "prepared", 0),
-    ("it hears of the commit", "committed", 0),
-    ("it has the new weights", "ready", 2),
+PHASES = (  # with the moment that ends each on a host
+    ("its last leaf is computed", "computed"),
+    ("its totals are whole", "summed"),
+    ("they are in the store", "stored"),
+    ("its updates are prepared", "prepared"),
+    ("it hears of the commit", "committed"),
+    ("it has the new weights", "ready"),
 )
 
 
@@ -26,6 +26,9 @@ class Timeline:
 
     def __init__(self, hosts: Sequence[Host], commits: dict[int, float]) -> None:
         self._hosts, self._commits = hosts, commits
+        # Only with the delay is a host ready for a step before the one before is committed.
+        ahead = (host.first("ready", x + 1) < at for host in hosts for x, at in commits.items())
+        self._delay = int(any(ahead))
         self._results: dict[tuple[int, int], list[Leaf]] = defaultdict(list)
         self._last_claims: dict[int, float] = {}
         self._first_claims: dict[tuple[int, int], float] = {}
@@ -39,16 +42,17 @@ class Timeline:
     def describe(self, steps: Sequence[int]) -> Iterator[str]:
         yield "| Seconds after the commit before, median of the steps | Half | 90% | The last |"
         yield "|---|--:|--:|--:|"
-        for text, what, later in PHASES:
-            if ends := [found for step in steps if (found := self._ends(step, what, later))]:
+        for text, what in PHASES:
+            if ends := [found for step in steps if (found := self._ends(step, what))]:
                 cells = np.median([np.percentile(each, [50, 90, 100]) for each in ends], axis=0)
                 yield f"| {text} | {' | '.join(f'{cell:.1f}' for cell in cells)} |"
         yield ""
         yield f"Hosts' time: {_shares(self.activities(steps))}"
         yield from self._resources(steps)
         times = [x.ended - x.began for host in self._hosts for x in host.leaves if x.step in steps]
-        usual, slowest = np.percentile(times, [50, 99])
-        yield f"A leaf took {usual:.1f} s, and the slowest 1% {slowest:.1f}."
+        if times:
+            usual, slowest = np.percentile(times, [50, 99])
+            yield f"A leaf took {usual:.1f} s, and the slowest 1% {slowest:.1f}."
         yield f"Each step's last leaf: {dict(Counter(map(self.why_last, steps)))}"
 
     def activities(self, steps: Sequence[int]) -> Counter[str]:
@@ -69,6 +73,8 @@ class Timeline:
                 if leaf.number not in firsts or leaf.ended < firsts[leaf.number][0].ended:
                     firsts[leaf.number] = leaf, host
         leaves = [leaf for leaf, _ in firsts.values() if leaf.ended < end]
+        if not leaves:
+            return "in no host's file"
         last = max(leaves, key=lambda leaf: leaf.ended)
         if last.ended < start:
             return "done before the commit before"
@@ -80,11 +86,13 @@ class Timeline:
     def _window(self, step: int) -> Window:
         return self._commits[step - 1], self._commits[step]
 
-    def _ends(self, step: int, what: str, later: int) -> list[float]:
+    def _ends(self, step: int, what: str) -> list[float]:
         """A host that came after the step began, or made a move after its commit, is left out."""
         start, end = self._window(step)
         limit = math.inf if what in ("committed", "ready") else end
-        hosts = (host for host in self._hosts if host.first("ready", step) <= start)
+        later = 1 + self._delay if what == "ready" else 0
+        had = step - 1 + self._delay  # the last step whose weights were out by the start
+        hosts = (host for host in self._hosts if host.first("ready", had) <= start)
         times = (
             [x for x in host.moments.get((what, step + later), ()) if x <= limit] for host in hosts
         )
@@ -115,6 +123,8 @@ class Timeline:
         for host in self._hosts:
             for step in steps:
                 used.update(host.counts(self._window(step)))
+        if not used["seconds"]:
+            return
         for prefix, title in (("core ", "Cores' time"), ("thread ", "Of the owner's, by thread")):
             named = {k.removeprefix(prefix): x for k, x in used.items() if k.startswith(prefix)}
             yield f"{title}: {_shares(Counter(named))}"

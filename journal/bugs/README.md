@@ -7,7 +7,7 @@ A script sorted the files by the words in their names, and else by their tests' 
 |---|--:|
 | [Wrong results: spot checks, rechecks and verdicts](#wrong-results-spot-checks-rechecks-and-verdicts) | 144 |
 | [Exports and adapters](#exports-and-adapters) | 127 |
-| [Hosts, leaders and signals](#hosts-leaders-and-signals) | 82 |
+| [Hosts, leaders and signals](#hosts-leaders-and-signals) | 83 |
 | [Imports from PyTorch](#imports-from-pytorch) | 72 |
 | [Amendments](#amendments) | 62 |
 | [Held-out data](#held-out-data) | 59 |
@@ -323,6 +323,7 @@ A script sorted the files by the words in their names, and else by their tests' 
 
 ## Hosts, leaders and signals
 
+- [A joiner that owned nothing was passed over as an heir](empty_joiner_inherits_no_shard.md)
 - [A run from someone else could bring their key](a_given_run_brings_its_givers_key.md)
 - [Whoever could read a run in a bucket could steer its job](a_runs_reader_has_its_secret.md)
 - [An install that went bad under a live job barred sound hosts](bad_install_on_a_live_job_bars_sound_hosts.md)

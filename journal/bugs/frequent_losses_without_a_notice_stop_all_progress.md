@@ -12,6 +12,6 @@ It no longer restarts for ever: [the job ends with code 75](../setbacks.md) afte
 
 **Not tried:** If losses are slower than that but come in bursts, a load could keep the blocks that it had rebuilt. Each block would need a mark of how far it has gone forward, where a rank now has one. We judged that too large a change for a loss of time.
 
-The same holds for a leaver whose state the other hosts have no room for. It could wait for a replacement during its notice, which wasn't tried either.
+The same held for a leaver whose state the other hosts have no room for. It now waits for a replacement until its notice's deadline, and hands over to that. If none comes, it leaves that much later than it did. [A review](../reviewing-0.7.0.md) mended that wait, and ran it on real hosts.
 
-**Tests:** `test_losses_that_come_sooner_than_a_load_ends_dont_stop_all_progress` and the next, expected failures in `tests/cluster/test_open_limits.py`.
+**Tests:** `test_losses_that_come_sooner_than_a_load_ends_dont_stop_all_progress`, an expected failure in `tests/cluster/test_open_limits.py`. The leaver's are the last two in `tests/cluster/protocol/test_spot_fleet.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** A held-out file is refused if it has a training file's tokens until one of the two ends.
 
-The lead's third case, a script that passes its whole training arrays as `held_out`, is no bug. It says in plain sight which rows to score, as for a training loss without dropout, and
+The report's third case, a script that passes its whole training arrays as `held_out`, is no bug. It says in plain sight which rows to score, as for a training loss without dropout, and
 our own tests and frozen runs do so. A refusal was tried, and broke one of them. Whole arrays beside the part of them that trains are a slip, and are refused
 (`test_the_whole_of_split_arrays_is_not_held_out`).
 

@@ -2,7 +2,7 @@
 
 **Found by:** a model that tested the fixes to models, as a lead with no script.
 
-**How it showed:** The traceback of the lead was gone. But a frozen teacher in bfloat16, or with its own `train`, failed with
+**How it showed:** The report's traceback was gone. But a frozen teacher in bfloat16, or with its own `train`, failed with
 "Inference tensors do not track version counter", and so did not train. `pretrained` with `num_labels` under the caller's
 `inference_mode` was refused.
 

@@ -3,7 +3,7 @@
 **Found by:** a model that tested the fixes to models, as a lead with no script.
 
 **How it showed:** The first was refused as an unknown operation. The second had a gradient of NaN where `x` is 0 and `y` is
-below -1, and PyTorch's is finite. The lead named `entr` too, but in the seven forms that were tried it wasn't finite only
+below -1, and PyTorch's is finite. The report named `entr` too, but in the seven forms that were tried it wasn't finite only
 where PyTorch wasn't.
 
 **Cause:** `nll_loss` was known only directly after `log_softmax`. PyTorch's definition of `xlog1py` in other operations has

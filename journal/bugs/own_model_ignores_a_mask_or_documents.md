@@ -7,7 +7,7 @@
 **Cause.** Only an import was checked, and only at a run's first start.
 
 **Fix.** `job/masks.py` checks every new run, a fork that has the model's code, and a restart's new held-out sets. A loss that leaves out the same targets by `ignore_index` passes, and so do
-unread `documents` in your own model if it has no attention. The lead's built-in Llama without an `attention_mask` is right: it is causal, and [padding that it would see is refused](built_in_llama_ignores_an_attention_mask.md).
+unread `documents` in your own model if it has no attention. The report's built-in Llama without an `attention_mask` is right: it is causal, and [padding that it would see is refused](built_in_llama_ignores_an_attention_mask.md).
 
 **Test.** `tests/data/test_unread_masks.py`.
 

@@ -1,6 +1,6 @@
 # `recover` took another history's rechecks for proof
 
-**Found by:** a model tester of the fixes to verdicts, as the lead `recover_takes_another_historys_recheck_for_proof`. A test then showed it.
+**Found by:** a model tester of the fixes to verdicts, as the suspected bug `recover_takes_another_historys_recheck_for_proof`. A test then showed it.
 
 **How it showed:** A wrong step was rewound, redone and proven. `recover --step` of a later checkpoint from before the rewind then passed as sound.
 

@@ -10,7 +10,7 @@
 
 **Not chosen:** Only going back to code 0. Deleting a disputed parent would then prove its forks. Nor an entry in the child's log, which may belong to a live job of another release.
 
-**Limit:** A parent can't tell a child that it can't find or write to, as [the reference](../../docs/reference/spot-checks.md#when-the-parent-is-gone) lists, nor if its job dies between the entry and the note and never starts again.
+**Limit:** A parent can't tell a child that it can't find or write to, as [the reference](../../docs/reference/spot-checks.md) lists, nor if its job dies between the entry and the note and never starts again.
 Readers then [say that they can't tell](../a-fork-without-its-parent.md), as an expected failure shows. Distrusting every moved or copied note would refuse sound copies. A child that comes to suspect a machine which trained its deleted parent stays unproven, since nothing is left to replay.
 
 **Holes in the first version,** found by a model reviewer with `wrong_fork_passes_when_its_note_cannot_arrive` and `fork_passes_its_own_suspects_wrong_steps`, and mended: backups of either run lost the link, and so did deleting a run between two others.

@@ -2,6 +2,7 @@
 
     python journal/experiments/time_a_release.py CORES SHAPE:HOSTS:STEPS[:OVERRIDE...] ...
 
+A shape is the name of a config in benchmarks/, or a path that ends in .toml.
 It uses only commands that every release has. For each job it prints the committed tokens a second
 from launch to exit, and from the end of step 2 to the end of the last step. Then come the seconds
 until step 1 had ended, the seconds after the last step, and a hash of all the steps' digests.
@@ -22,7 +23,8 @@ WARM_UP = 2
 
 def time_job(job: str, run: str) -> str:
     shape, hosts, until, *overrides = job.split(":")
-    command = [*SAMEBITS, "train", f"benchmarks/{shape}.toml", "--run", run]
+    config = shape if shape.endswith(".toml") else f"benchmarks/{shape}.toml"
+    command = [*SAMEBITS, "train", config, "--run", run]
     command += ["--hosts", hosts, "--until", until, *(f"--set={each}" for each in overrides)]
     ended = {}
     began = time.perf_counter()

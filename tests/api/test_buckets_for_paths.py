@@ -84,7 +84,7 @@ def base(there):
 def command(*words, code=0):
     result = CliRunner().invoke(main, list(map(str, words)), catch_exceptions=False)
     assert result.exit_code == code, result.output
-    return result.output
+    return result.output if code else result.stdout  # without the progress of a slow machine
 
 
 def here(folder):

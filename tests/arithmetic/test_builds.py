@@ -174,6 +174,7 @@ def run_on(driver, call, arrays):
 
 
 @pytest.mark.slow
+@pytest.mark.starts_first
 @pytest.mark.skipif(platform.machine() == "aarch64", reason="the other tests run NEON itself")
 @pytest.mark.parametrize("isa", ["neon", "neondot", "neoni8mm"])
 def test_neon_gives_the_same_bits(tmp_path, monkeypatch, isa):

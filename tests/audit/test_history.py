@@ -6,13 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 import samebits
-from samebits.audit.step_history import step_record
 from samebits.store import Store
 from samebits.store.backends.directory import Directory
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.log import records
-from samebits.store.log.entries import Generation, Rewound, Steps
+from samebits.store.log.entries import Generation, Retired, Rewound, Steps
 from samebits.store.log.run_log import RunLog
+from samebits.store.log.step_search import step_record
 from tests.audit.runs import command
 
 
@@ -50,6 +50,22 @@ def test_every_part_is_that_part_of_the_whole(long, run):
     assert samebits.committed_steps(run, 351) == [] and step_record(long, 351) is None
     assert len(command("log", run, "--last", 3).stdout.splitlines()) == 4
     assert command("log", run, "--last", 3, "--entries").returncode == 2
+
+
+@pytest.mark.slow
+def test_a_forks_verdict_reads_little_of_a_parent_that_has_gone_on(run, tmp_path, monkeypatch):
+    log = RunLog.open(run)
+    last, origin = log.steps()[-1], log.state.checkpoints[-2]
+    assert command("fork", run, "--run", tmp_path / "fork", "--step", origin.step).returncode == 0
+    log.append(Generation(2, "ada", (), log.checkpoint(12)))
+    log.append(Retired((origin,)))
+    for step in range(13, 300):
+        log.append(Steps(2, (replace(last, step=step),)))
+    names, read = [], Directory.read
+    monkeypatch.setattr(Directory, "read", lambda *given: names.append(given[1]) or read(*given))
+    status = samebits.status(tmp_path / "fork")
+    assert not (status.unproven or status.unknown)
+    assert len({name for name in names if name.startswith("log/")}) < 100
 
 
 def test_packs_spare_reads_and_one_that_is_not_the_logs_is_ignored(long, run):

@@ -13,6 +13,7 @@ import pytest
 import samebits
 from samebits import Refused
 from samebits.audit.scratch import Request, agree_on_head
+from samebits.audit.stretches import go_back
 from samebits.store import open_store
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import command, contents, rewrite, with_step
@@ -190,15 +191,62 @@ def test_options_that_make_no_sense_are_refused(run, options, words):
 def test_a_scratch_store_never_answers_for_other_steps_or_kernels(run, config, tmp_path):
     replay = partial(samebits.replay, run, 9, 10, scratch=tmp_path / "scratch", **ALONE)
     earlier = partial(samebits.replay, run, 7, 8, scratch=tmp_path / "earlier", **ALONE)
-    assert replay().result == earlier().result == "equal"
+    to_the_end = partial(samebits.replay, run, 5, scratch=tmp_path / "to the end", **ALONE)
+    assert replay().result == earlier().result == to_the_end().result == "equal"
     with pytest.raises(Refused, match="with isa=None and not numpy"):
         replay(overrides={"layout.isa": "numpy"})
     samebits.rewind(run, 8)
+    with pytest.raises(Refused, match="has gone back to step 8 since"):
+        to_the_end()
     samebits.amend(run, {"optimizer.lr": 0.5})
     samebits.train(config, run=run, until=10, ranks=1)
-    with pytest.raises(Refused, match="has another step 9 than when"):
+    with pytest.raises(Refused, match="has gone back to step 8 since"):
         replay()
     assert earlier().result == "equal"
+
+
+@pytest.mark.parametrize("last", [None, 9, 12, 13])
+def test_a_first_hosts_head_holds_only_until_one_of_its_steps_is_rewound(run, config, last):
+    head = RunLog.open(run).head
+
+    def as_it_was():
+        log = RunLog.open(run)
+        go_back(log, list(log.history()), head, last)
+        return log.head
+
+    samebits.train_reference(config, run, until=16, overrides={"checkpoint.keep": 9})
+    samebits.rewind(run, 12)
+    assert as_it_was() == head
+    samebits.rewind(run, 8)
+    for _ in range(2):  # also once they have come again, with the same bits
+        with pytest.raises(Refused, match="has gone back to step 8 since"):
+            as_it_was()
+        samebits.train_reference(config, run, until=12)
+
+
+def test_a_first_hosts_head_doesnt_hold_for_a_next_step_that_has_been_amended(run):
+    head = RunLog.open(run).head
+    samebits.amend(run, {"optimizer.lr": 0.5})
+    log = RunLog.open(run)
+    records = list(log.history())
+    with pytest.raises(Refused, match=r"Step 13 of .* has been amended since"):
+        go_back(log, records, head, 13)
+    assert go_back(log, records, head, 12)[-1].hash == head
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("forks", [False, True])
+def test_a_late_host_finds_the_result_after_the_run_has_deleted_its_start(
+    run, config, tmp_path, forks
+):
+    audited = tmp_path / "fork" if forks else run
+    if forks:
+        samebits.fork(run, config, audited, step=12)
+    replay = partial(samebits.replay, audited, 9, 10, scratch=tmp_path / "scratch", **ALONE)
+    first, events = replay(), []
+    samebits.prune(run, steps=[8])
+    late = replay(on_event=events.append)
+    assert covered(late) == covered(first) == [(9, 10)] and late.ok and not events
 
 
 def test_a_scratch_store_that_names_no_release_answers_for_nothing(tmp_path):
@@ -209,3 +257,16 @@ def test_a_scratch_store_that_names_no_release_answers_for_nothing(tmp_path):
     file.write_text(json.dumps(written))
     with pytest.raises(Refused, match="with release=unknown and not"):
         agree_on_head(store, ours, [])
+
+
+@pytest.mark.slow
+def test_late_hosts_go_on_from_a_scratch_runs_own_save_once_its_start_is_deleted(run, tmp_path):
+    def stop(record):
+        if record.step == 11:
+            raise KeyError
+
+    how = {"scratch": tmp_path / "scratch", "overrides": ["checkpoint.every=1"], **ALONE}
+    with pytest.raises(KeyError):
+        samebits.replay(run, 5, on_step=stop, **how)
+    samebits.prune(run, [4])
+    assert covered(samebits.replay(run, 5, **how)) == [(5, 12)]

@@ -49,18 +49,18 @@ def test_status_shows_which_host_is_slow(run):
 @pytest.mark.slow
 def test_status_fits_a_screen_and_names_the_slow_host_that_was_given_fewer_rows(run):
     log = RunLog.open(run)
-    last, hosts = log.steps()[-1], tuple(Host(f"node{n}", 16) for n in range(64))
+    last, hosts = log.steps()[-1], tuple(Host(f"host{n}", 16) for n in range(64))
     for number in range(2, 402):
-        log.append(Generation(number, "node0", hosts, log.checkpoint(12), {}, "a host left"))
-    rows = tuple(1 if host.name == "node40" else 4 for host in hosts)
+        log.append(Generation(number, "host0", hosts, log.checkpoint(12), {}, "a host left"))
+    rows = tuple(1 if host.name == "host40" else 4 for host in hosts)
     metrics = {"saturated/head.weight": 1.0}
     step = replace(last, step=13, compute=(2.0,) * 64, rows=rows, metrics=metrics)
     log.append(Steps(401, (step,)))
-    assert [speed.name for speed in samebits.status(run).speeds if speed.slow] == ["node40"]
+    assert [speed.name for speed in samebits.status(run).speeds if speed.slow] == ["host40"]
     assert [each.generation for each in samebits.status(run).generations] == [*range(302, 402)]
     shown = command("status", run).stdout
     assert len(shown.splitlines()) <= 24 and "saturated   head.weight" in shown
-    assert "node40, 16 ranks, computes 2 s a step, 0.5 rows/s, slow: 25% of the median" in shown
+    assert "host40, 16 ranks, computes 2 s a step, 0.5 rows/s, slow: 25% of the median" in shown
     assert len(command("status", run, "--all").stdout.splitlines()) > 464
 
 

@@ -41,7 +41,8 @@ def test_half_of_a_full_fleet_goes_silent_after_the_other_changes(seed):
 def account_of(lives, *later):
     """Steps have 10 rows, and each machine computes one a second. Five steps have taken 10 s."""
     ends = [*((10 * step, step) for step in range(1, 6)), *later]
-    entries = [(at, Steps(1, (StepRecord(n, 0.0, 0.0, 100, 1.0, ""),))) for at, n in ends]
+    records = ((at, StepRecord(n, 0.0, 0.0, 100, 1.0, "", rows=(4, 6))) for at, n in ends)
+    entries = [(at, Steps(1, (record,))) for at, record in records]
     return Account(entries, [Machine(life, 1.0) for life in lives], rows=10)
 
 
@@ -50,6 +51,12 @@ def test_the_delivered_share_counts_new_rows_and_every_second_alive():
     account = account_of(lives, (70, 5), (100, 6))
     assert account.share(account.calm()) == 0.5
     assert account.share(account.churn()) == 10 / (50 + 15 + 20)
+
+
+def test_a_ramps_step_counts_for_its_own_rows():
+    records = [StepRecord(n, 0.0, 0.0, 100, 1.0, "", rows=(n, n)) for n in (1, 2)]
+    entries = [(10 * record.step, Steps(1, (record,))) for record in records]
+    assert Account(entries, [Machine(Life(0, -math.inf), 1.0)], rows=10).share([1]) == 0.4
 
 
 def test_a_change_costs_what_its_steps_took_beyond_the_calm_share():

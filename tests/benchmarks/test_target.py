@@ -63,7 +63,8 @@ def test_a_fleet_whose_hosts_change_in_one_generation_has_a_delivered_share(tmp_
     """A host that takes 1 s a row is joined by one that takes 2, and steps of 6 rows go on."""
     layout, hosts = msgspec.to_builtins(Layout((1,), 1, (1,), 1)), (Host("a-1-ff", 1, "a:1"),)
     entries = {0: Generation(1, "", hosts, None, layout, fleet=1)}
-    entries |= {10 * n: Steps(1, (StepRecord(n, 1.0, 1.0, 6, 10, ""),)) for n in range(1, 7)}
+    records = [StepRecord(n, 1.0, 1.0, 6, 10, "", rows=(6,)) for n in range(1, 7)]
+    entries |= {10 * record.step: Steps(1, (record,)) for record in records}
     entries[41] = Members(1, "b joined", (*hosts, Host("b-1-ff", 1, "b:1")), ())
     lines = [
         {"event": "Entry", "time": time, "entry": msgspec.to_builtins(entry)}

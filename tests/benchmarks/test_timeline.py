@@ -44,6 +44,21 @@ def test_a_hosts_time_is_put_down_to_what_it_waited_for():
     assert timeline.why_last(2) == "slower than others"
 
 
+def test_a_fleet_without_the_delay_has_phases_and_a_step_may_be_in_no_file():
+    only = host(
+        (-9, "ready", 1),
+        (2, "ready", 2),
+        (2, "claimed", 2, 0),
+        (6, "computed", 2, 0, 4),
+        (13, "ready", 3),
+    )
+    timeline = Timeline([only], {1: 0, 2: 10, 3: 20})
+    lines = list(timeline.describe([2, 3]))
+    assert "| its last leaf is computed | 6.0 | 6.0 | 6.0 |" in lines
+    assert "| it has the new weights | 13.0 | 13.0 | 13.0 |" in lines
+    assert "in no host's file" in list(timeline.describe([3]))[-1]
+
+
 @pytest.mark.slow
 def test_the_hook_records_every_phase_of_a_real_host(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(HOOK)
@@ -55,5 +70,5 @@ def test_the_hook_records_every_phase_of_a_real_host(tmp_path):
     with (output := tmp_path / "output").open("a") as file:
         subprocess.run(command, cwd=ROOT, env=environment, stdout=file, check=True)
     [found] = read_hosts([output])
-    assert {what for _, what, _ in PHASES} <= {what for what, _ in found.moments}
+    assert {what for _, what in PHASES} <= {what for what, _ in found.moments}
     assert {leaf.step for leaf in found.leaves} == set(range(1, 9))

@@ -30,6 +30,7 @@ from samebits.store.backends.directory import Directory
 from samebits.training.compute.replica import Replica
 from samebits.training.going_forward import GoingForward
 from samebits.training.kept_memory import KeptMemory
+from samebits.training.owned_state import OwnedState
 from samebits.training.totals import STOP
 from samebits.training.worker import Worker
 from samebits.transport.mesh import Mesh
@@ -233,7 +234,7 @@ def install(traps):
     hook(Directory, "delete", lambda _, name: name.startswith("checkpoints/") and "prune")
     hook(shard_exchange, "read_blocks", lambda *_: "read blocks")
     hook(shard_exchange, "read_blocks", lambda *_: "load")
-    hook(Worker, "start_if_state_is", lambda *_: "load")  # Survivors may have had every block.
+    hook(OwnedState, "start_if_state_is", lambda *_: "load")  # Survivors may have had every block.
 
 
 if __name__ == "__main__":

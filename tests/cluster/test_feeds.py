@@ -176,6 +176,7 @@ def test_another_script_is_asked_while_the_callers_callback_hangs(run, tmp_path)
     run.wait(lambda: run.state.generation > state.generation, "another caller")
     run.wait(lambda: run.state.step > run.state.saved, "its first step")
     assert "held up the feed's function" in run.causes[-1]
+    assert run.state.current.checkpoint.interim  # as protocol.md says
     hang.unlink()
     stop(run)
     require_the_references_history(run, tmp_path / "alone")

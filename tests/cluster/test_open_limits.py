@@ -3,15 +3,13 @@
 import pytest
 
 from samebits.config import Checkpoints
-from samebits.errors import Refused
-from samebits.layout.layout import NO_SEAT
 from samebits.store.log.records import entry_name
 from tests.cluster.protocol.test_going_on import WATCHFUL
 from tests.cluster.protocol.test_spot_fleet import fleet, reach
 from tests.cluster.protocol.test_time_kept import last_times
 from tests.cluster.simulation.chains import with_sums
 from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, members, training
-from tests.cluster.simulation.world import Host, World, place
+from tests.cluster.simulation.world import Host, World
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -72,19 +70,3 @@ def test_losses_that_come_sooner_than_a_load_ends_dont_stop_all_progress():
         members(world)[0].kill()
         world.run(10)
     assert world.promises.step > 9
-
-
-def test_a_leaver_that_the_others_have_no_room_for_hands_over_to_its_replacement():
-    def needs_three(hosts, resizing):
-        if len(hosts) < 3:
-            raise Refused("The job doesn't fit in memory.")
-        return place(hosts, resizing)
-
-    world = with_sums(World(steps=ENDLESS, place=needs_three))
-    world.launch(3, remote=True)
-    reach(world, 10)
-    members(world)[0].terminate()
-    world.run(5)
-    Host(world, remote=True)
-    reach(world, world.promises.step + 3)
-    assert any(NO_SEAT in each.layout["seats"] for each in world.promises.generations)

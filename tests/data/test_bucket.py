@@ -11,7 +11,7 @@ from click.testing import CliRunner
 import samebits
 from samebits import Job, Refused, Tokens, Train
 from samebits.arithmetic.tree import Span
-from samebits.cli import replay
+from samebits.cli import prepare, replay
 from samebits.data import bucket, chunks
 from samebits.data import memo as memos
 from samebits.data.formats import find_anywhere
@@ -240,6 +240,20 @@ def test_a_wrong_name_or_key_is_refused(upload, monkeypatch):
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "another-dummy")
     with pytest.raises(Refused, match="denied access"):
         Tokens(f"{url}/t.npy", seq=8, vocab=256)
+
+
+@pytest.mark.slow
+def test_a_folder_in_a_bucket_is_neither_read_nor_written_as_a_file(tmp_path, upload):
+    (tmp_path / "a.txt").write_text("Some text.")
+    url = upload()
+    with pytest.raises(Refused, match=f"{url} is a folder. Name the files"):
+        samebits.prepare(f"{url}/", tmp_path / "a.npy")
+    with pytest.raises(Refused, match=f"{url} is a folder. Name a file"):
+        samebits.prepare(f"{url}/a.txt", url, overwrite=True)
+    for folder in url, tmp_path:
+        result = CliRunner().invoke(prepare.command, [f"{url}/a.txt", "--out", f"{folder}/new/"])
+        assert "new/ is the name of a folder" in result.output
+    assert list(map(str, find_anywhere(f"{url}/**"))) == [f"{url}/a.txt"]
 
 
 @pytest.mark.slow

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 import samebits
-from samebits.data import held_out_leaks
-from samebits.data.held_out_leaks import require_other_tokens
+from samebits.data import shared_tokens
 from samebits.data.passages import PassageIndex, Passages
+from samebits.data.shared_tokens import require_other_tokens
 from samebits.store import open_store
 from samebits.store.memo import StoreMemo
 
@@ -123,8 +123,8 @@ def test_the_index_finds_just_what_a_plain_search_does(seed):
 
 
 def test_another_host_takes_the_results_from_the_store(tmp_path, monkeypatch):
-    monkeypatch.setattr(held_out_leaks, "_SEARCHED", 1000)
-    monkeypatch.setattr(held_out_leaks, "_LEAST_PART", 20_000)
+    monkeypatch.setattr(shared_tokens, "_SEARCHED", 1000)
+    monkeypatch.setattr(shared_tokens, "_LEAST_PART", 20_000)
     memo = StoreMemo(open_store(tmp_path / "run"))
     for _ in range(2):
         check(tmp_path, [ALL[::-1]], LEAKS["scattered rows"][1], memo=memo)

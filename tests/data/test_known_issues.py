@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from samebits import Refused, Tokens
-from samebits.data.held_out_leaks import require_other_tokens
 from samebits.data.new_files import require_sound_files
+from samebits.data.shared_tokens import require_other_tokens
 from samebits.sources import Sources
 
 END = 1

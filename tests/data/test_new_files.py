@@ -10,6 +10,8 @@ import pytest
 
 import samebits
 from samebits import Refused
+from samebits.data.text.tokenizer import load_tokenizer, mark_of
+from samebits.job import load
 from samebits.store import open_store
 from samebits.store.log.run_log import RunLog
 from tests.data import tokenizers
@@ -247,3 +249,61 @@ def test_the_last_rows_of_an_added_shard_may_be_held_out(name, cause):
     if not cause:
         samebits.amend("run", {"data.files": "s*.npy"}, reshuffle=True)
         assert samebits.train_reference(None, "run", until=2).step == 2
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("made_by", "cause", "seq"), [("bytes", "as bytes", None), ("other", "with another", 8)]
+)
+def test_a_model_never_gets_the_tokens_of_another_tokenizer(made_by, cause, seq):
+    tokenizers.byte_level(Path("own"))
+    tokenizers.sentence_piece(Path("other"))
+    for name in made_by, "own":
+        Path("a.jsonl").write_text(f'{{"text": "The type of {name} is known."}}\n' * 4)
+        samebits.prepare("a.jsonl", f"{name}.npy", tokenizer=name, seq=seq)
+    assert np.load("own.npy").max() > 255
+
+    def job_of(name):
+        mask = f', mask = "{name}.mask.npy"' if seq else ""
+        data = f'kind = "tokens", tokenizer = "own", files = "{name}.npy"{mask}'
+        return load(config(data), ["model.vocab=512"])[0]
+
+    require_only_new_runs_refused(job_of(made_by), f"{made_by}.npy was prepared {cause}")
+    with pytest.raises(Refused, match=f"prepared {cause}"):
+        samebits.plan(job_of(made_by), hosts=1, cores=1, memory=8)
+    samebits.train_reference(job_of("own"), "run", until=1)
+    mask = f"{made_by}.mask.npy" if seq else None
+    with pytest.raises(Refused, match=f"prepared {cause}"):
+        samebits.evaluate("run", f"{made_by}.npy", mask=mask, ranks=1)
+    assert samebits.evaluate("run", f"{made_by}.npy", mask=mask, tokenizer=made_by, ranks=1).loss
+
+
+@pytest.mark.slow
+def test_added_tokens_leave_a_tokenizers_mark_as_it_is():
+    more = tokenizers.byte_level(Path("own"))
+    more.add_tokens(["international", "<tool>"])
+    more.save("more.json")
+    marks = [mark_of(load_tokenizer(name)) for name in ("own", "more.json", "bytes")]
+    assert marks[0] == marks[1] != marks[2]
+
+
+@pytest.mark.slow
+def test_an_exported_model_of_bytes_takes_the_files_that_it_was_trained_on():
+    Path("a.txt").write_text("The type of each byte is known.\n" * 40)
+    samebits.prepare("a.txt", "own.npy")
+    data = 'kind = "tokens", tokenizer = "{}", files = "own.npy"'
+    samebits.train_reference(load(config(data.format("bytes")))[0], "run", until=1)
+    samebits.export("run", "exported")
+    losses = [samebits.evaluate(x, "own.npy", seq=8, ranks=1).loss for x in ("run", "exported")]
+    assert losses[0] == losses[1]
+    assert samebits.train_reference(load(config(data.format("exported")))[0], "on", until=1).step
+
+
+@pytest.mark.slow
+def test_files_of_two_tokenizers_are_refused_although_the_job_names_none():
+    tokenizers.byte_level(Path("own"))
+    for name in "own", "bytes":
+        Path("a.txt").write_text(f"The type of {name} is known.\n" * 40)
+        samebits.prepare("a.txt", f"{name}.npy", tokenizer=name)
+    mixed = config('kind = "tokens", files = ["own.npy", "bytes.npy"]')
+    require_only_new_runs_refused(load(mixed, ["model.vocab=512"])[0], "different tokenizers")

@@ -21,7 +21,7 @@ def a_job(seq=4, **train):
 
 
 def serves(job=None, hosts=(HOST, HOST), has_checkpoint=False, **settings):
-    return choice.serves(job or a_job(), Settings(**settings), hosts, has_checkpoint)
+    return not choice.why_not(job or a_job(), Settings(**settings), hosts, has_checkpoint)
 
 
 @pytest.fixture
@@ -32,7 +32,7 @@ def tiny_jobs(monkeypatch):
 def test_the_spot_fleets_job_takes_it_with_no_setting():
     overrides = ["train.precision=int8-full", "train.gradients=integer", "train.delay=1"]
     job, settings = load(ROOT / "benchmarks/target.toml", [*overrides, "optimizer.kind=muon"])
-    assert choice.serves(job, settings, 9 * [HostShape(8, 8, 30 << 30)], has_checkpoint=False)
+    assert not choice.why_not(job, settings, 9 * [HostShape(8, 8, 30 << 30)], has_checkpoint=False)
 
 
 @pytest.mark.parametrize(

@@ -8,8 +8,12 @@ import pytest
 import samebits
 from samebits.store import open_store
 from samebits.store.log.run_log import RunLog
+from samebits.system import local_disk
 from tests.cluster.real import ROOT
 from tests.fleet.real import signal_all
+from tests.processes import descendants
+from tests.promises import local_files
+from tests.reference.short_memory import needs_a_disk
 
 pytestmark = pytest.mark.slow
 
@@ -78,6 +82,28 @@ def test_an_amendment_reaches_a_running_fleet(run):
     signal_all(signal.SIGKILL, *run.launchers)
     assert run.fleets == [1, 2]
     is_sound(run)
+
+
+def test_hosts_name_the_amendment_that_keeps_them_in_lockstep(run):
+    hosts = run.begin(2)
+    samebits.amend(run.url, overrides=["checkpoint.sums=false"])
+    run.wait(lambda: all("the fleet's step, because" in x.output for x in hosts), "a reason")
+    assert all("because it lacks checkpoint.sums = true." in host.output for host in hosts)
+
+
+@needs_a_disk
+def test_a_fleet_gets_the_disk_that_lockstep_held_its_saves_on(run):
+    def held():
+        pids = [pid for host in hosts for pid in descendants(host.pid)]
+        return local_files.read(pids, local_disk.folder())
+
+    run.overrides += ("checkpoint.sums=false", "checkpoint.every=2")
+    hosts = run.hosts(2, "--min-hosts=2")
+    run.wait(held, "a held save")
+    samebits.amend(run.url, overrides=["checkpoint.sums=true"])
+    run.wait(lambda: any(run.fleets), "a fleet")
+    run.takes_steps()
+    assert not held()
 
 
 def test_a_damaged_increment_costs_only_its_steps(run):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from samebits.store import open_store
 from samebits.store.checkpoints.manifests import manifest_name, read_manifest
 from samebits.store.checkpoints.shards import Draft, read_shard
-from samebits.store.hashed import BY_CHECKSUM_FORMAT, encode_hashed
+from samebits.store.hashed import MANIFEST_FORMAT, encode_hashed
 from samebits.store.log.entries import Generation, Saved
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import rewrite, with_step
@@ -99,7 +99,7 @@ def forge_increment(audited, step):
     place = shard.step, shard.generation, shard.rank, shard.part
     forged = Draft(list(blocks.items())).write_by_checksum(store, *place, has_sums=True)
     shards = tuple(forged if each == shard else each for each in manifest.shards)
-    data, hash = encode_hashed(replace(manifest, shards=shards), BY_CHECKSUM_FORMAT)
+    data, hash = encode_hashed(replace(manifest, shards=shards), MANIFEST_FORMAT)
     store.replace(manifest_name(old), data)
     new = replace(old, manifest=hash)
     rewrite(
@@ -121,3 +121,16 @@ def test_a_waiting_host_follows_a_new_one_to_an_earlier_state(run, audited):
     shutil.rmtree(audited / RunLog.open(audited).checkpoint(4).folder)
     for host in first, replay(run, audited, 5, 5):
         assert "(2 steps recomputed)" in host.ends_with(0)
+
+
+def test_a_late_host_follows_those_that_compute_from_a_deleted_checkpoint(run, audited, tmp_path):
+    run.arm("manifest of sums")
+    hosts = [replay(run, audited, 5, 7) for _ in range(2)]
+    run.caught("manifest of sums")
+    shutil.rmtree(audited / RunLog.open(audited).checkpoint(4).folder)
+    late = replay(run, audited, 5, 7)
+    run.wait(lambda: "This host follows their steps" in late.output, "the late host to follow")
+    run.release("manifest of sums")
+    for host in *hosts, late:
+        assert "ok: steps 5 to 7 are equal (3 steps recomputed)" in host.ends_with(0)
+    assert [path.name for path in (tmp_path / "run").glob("steps-*")] == ["steps-5-to-7"]

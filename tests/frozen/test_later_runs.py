@@ -83,9 +83,9 @@ def keys_in_use(entry):
     return {key: x for key, x in entry.items() if key != "type" and x not in (None, "", [])}
 
 
-def assert_holds_every_key(run):
-    files = sorted(run.glob("log/*/*.json"))
-    for record, file in zip(RunLog(open_store(run)).history(), files, strict=True):
+def assert_holds_every_key(run, first=0):
+    files, records = sorted(run.glob("log/*/*.json")), [*RunLog(open_store(run)).history()]
+    for record, file in zip(records[first:], files[first:], strict=True):
         stored = msgspec.json.decode(file.read_bytes())
         del stored["format"]
         stored["entry"] = keys_in_use(stored["entry"])

@@ -175,7 +175,7 @@ def test_nor_is_its_tail(held, name, restart):
 def test_files_are_not_compared_because_they_end_in_padding(monkeypatch):
     for name in "ab":
         np.save(name, np.pad(np.load(f"{name}.npy").reshape(20, 20), [(0, 0), (0, 81)]))
-    monkeypatch.delattr("samebits.data.held_out_leaks._shared_tokens")
+    monkeypatch.delattr("samebits.data.shared_tokens._shared_tokens")
     training, kept = (samebits.Tokens(f"{name}.npy", seq=100, vocab=256) for name in "ab")
     assert samebits.train_reference(job(training, held_out=kept), "run", until=1).step == 1
 

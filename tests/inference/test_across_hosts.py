@@ -2,6 +2,7 @@ import json
 import math
 import shutil
 import signal
+from contextlib import suppress
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,6 +11,7 @@ from click.testing import CliRunner
 
 import samebits
 from samebits.cli import main
+from samebits.inference import splitting
 from samebits.inference.opening import open_model
 from samebits.inference.scratch import Results
 from samebits.inference.weights import load_weights
@@ -212,6 +214,7 @@ def test_a_split_model_outlives_a_host_and_streams_each_token_once(model, hosts,
     others.append(hosts.start(*shared))
     expected = alone(*line)
     assert [output(host) for host in others] == [expected] * 3
+    assert list(tmp_path.glob("results/*/at-work"))
     if fault == "STOP":
         resume(lost)
         assert output(lost) == expected
@@ -240,3 +243,24 @@ def test_hosts_get_past_one_that_gave_up_waiting(model, hosts, tmp_path):
         model, prompts, ranks=1, on_token=lambda *told: expected.append(told), **options
     )
     assert late == expected
+
+
+def test_a_spare_leaves_only_ten_minutes_after_the_last_group_has_died(tmp_path, monkeypatch):
+    results = Results(open_store(tmp_path), "results")
+    split = splitting.Split(results, None, None, 2, 1, None, splitting.PATIENCE)
+    clock = SimpleNamespace(now=0.0, monotonic=lambda: clock.now)
+
+    def sleep(seconds):
+        """A minute passes between the spare's looks. For an hour, the group beats once in each."""
+        if seconds > 1:
+            raise InterruptedError
+        clock.now += 60
+        if clock.now <= 3600:
+            with suppress(InterruptedError):
+                splitting._keep_spares(split)
+
+    clock.sleep = sleep
+    monkeypatch.setattr(splitting, "time", clock)
+    with pytest.raises(samebits.Unavailable, match="hosts came"):
+        splitting._addresses(split, 2, lambda _: None)
+    assert clock.now == 3600 + 660

@@ -1,6 +1,7 @@
 """A model that stays loaded, and chats as prompts."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -97,9 +98,10 @@ def test_a_chat_gets_transformers_tokens_and_only_its_answers_are_scored(chatty,
 def test_a_conversation_on_standard_input_keeps_its_turns(chatty):
     options = "--system", "Be brief", "--json", "--max-tokens", "4"
     line = [sys.executable, "-m", "samebits", "generate", chatty, *options]
-    done = subprocess.run(line, input=b"Hello\r\n\nMore\n", capture_output=True, check=True)
+    typed, ascii_only = "Hello\rMoré\r\n\n".encode(), os.environ | {"PYTHONIOENCODING": "ascii"}
+    done = subprocess.run(line, input=typed, env=ascii_only, capture_output=True, check=True)
     first, second = map(json.loads, done.stdout.splitlines())
     chat = [said("system", "Be brief"), said("user", "Hello")]
-    longer = [*chat, said("assistant", first["text"]), said("user", "More")]
+    longer = [*chat, said("assistant", first["text"]), said("user", "Moré")]
     expected = samebits.generate(chatty, [chat, longer], max_tokens=4, ranks=1)
     assert [first["tokens"], second["tokens"]] == [list(each.tokens) for each in expected]

@@ -30,7 +30,8 @@ def test_traffic_is_under_the_zero_minimum_and_as_estimated(precision, layout, m
     job = job_of(*llama(**SHAPE), batch=16, precision=precision)
 
     def work(worker):
-        worker._all_gathers[0]._encoder.encode = lambda olds, news: b""  # so weights go whole
+        encoder = worker._copies.all_gathers[0]._encoder
+        encoder.encode = lambda olds, news: b""  # so weights go whole
         before = worker.mesh.sent_bytes
         worker.step(1)
         return worker.mesh.sent_bytes - before, worker.mesh.connections
@@ -70,7 +71,7 @@ def test_muons_traffic_is_as_estimated_and_opens_no_more_connections():
     layout, sent, estimated = layout_of([2, 2, 2], tp=2), {}, {}
 
     def work(worker):
-        worker._all_gathers[0]._encoder.encode = lambda olds, news: b""
+        worker._copies.all_gathers[0]._encoder.encode = lambda olds, news: b""
         worker.step(1)
         return worker.mesh.sent_bytes, worker.mesh.connections
 
@@ -113,7 +114,7 @@ def memory_of(train, layout, kind):
         if job.graph.integer_sums:
             worker.optimizer.recorder = SumsRecorder(job.spec, describes=False)
         worker.step(1)
-        snapshot = worker.snapshot()
+        snapshot = worker.state.snapshot()
         worker.step(2)
         text = Path("/proc/self/smaps_rollup").read_text()
         worker.step(3)  # no rank frees anything until all have looked

@@ -14,6 +14,7 @@ import click
 
 from tests.promises.backups import Backups
 from tests.promises.check import broken_promises, summary
+from tests.promises.everything import Everything
 from tests.promises.feeding import Feeding
 from tests.promises.fleet import Fleet
 from tests.promises.hardships import Hardships
@@ -28,7 +29,7 @@ from tests.promises.troubles import Troubles
 from tests.promises.upgrading import Upgrading
 
 KINDS = {"troubles": Troubles, "wrong": Miscomputing, "scratch": Scratch, "steering": Steering}
-KINDS |= {"backups": Backups, "feed": Feeding, "hardships": Hardships}
+KINDS |= {"backups": Backups, "feed": Feeding, "hardships": Hardships, "everything": Everything}
 
 
 def keep(record, path):
@@ -53,6 +54,7 @@ def keep(record, path):
 )
 @click.option("--feed", "kind", flag_value="feed", help="A run that learns from its own samples.")
 @click.option("--hardships", "kind", flag_value="hardships", help="A fleet's hard cases.")
+@click.option("--everything", "kind", flag_value="everything", help="Those, with a wrong machine.")
 @click.option("--fleet", is_flag=True, help="The hosts take the fleet's step.")
 @click.option("--no-delay", is_flag=True, help="The job takes AdamW, with no delay.")
 @click.option("--upgrade-from", type=Path, help="A folder with the release that begins the run.")

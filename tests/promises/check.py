@@ -18,6 +18,7 @@ AIMS |= {"old_authors": "old authors"}
 AIMS |= {"skipped_padding": "short passes", "slow_backups": "outrun backups"}
 AIMS |= {"poisoned_pages": "poisoned pages", "spoilt_differences": "early differences"}
 AIMS |= {"parcels": "parcels", "stragglers": "relayed differences"}
+AIMS |= {"small_disks": "frames on a small disk"}
 MANY = 9  # hosts, which a crowd must reach. No code path depends on the number.
 OVERTAKEN = "Nothing is damaged."
 MISSED = r"This host missed the steps after (\d+) and before (\d+)"

@@ -2,8 +2,10 @@
 
 import errno
 import json
+import mmap
 import os
 import random
+import tempfile
 import threading
 import time
 from functools import partialmethod
@@ -13,6 +15,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from tests.promises import local_files
 from tests.promises.bad import illness
 
 LEAF_SECONDS, FLEET_LEAF_SECONDS = 0.25, 0.03
@@ -25,6 +28,7 @@ SPOILT = 0.1  # of differences
 LATE, LATE_SECONDS = 0.02, 5.0  # of differences and of leaves
 POISON, RECYCLED_BYTES = 0x4B, 64 << 20
 SHARD_SECONDS, BACKUP_SECONDS = 0.2, 1.5
+DISK_BYTES_A_VALUE, USUAL_DIFFERENCES = (12, 16, 24), 0.5  # bytes for each of the model's values
 EVALUATION_SECONDS, UPDATE_SECONDS = 18.0, 1.0
 
 
@@ -155,6 +159,61 @@ def lean_shapes(config):
     mock.patch.object(memory, "LEAST_FILE_BYTES", 1 << 14).start()  # It fails if that has moved.
     choice.choose_shape = choose_shape
     _count_calls(SavedTotals, "write", "saved totals", config)
+
+
+def small_disks(config):
+    """States, differences and frames share a disk that is too small for them all, as at 9B.
+
+    In the file `disks`, each host writes down each look at which it was beyond its plan.
+    This shape has no `capacity`, so a look doesn't count while states alone may need the disk.
+    The host whose session the file `starved` names finds no spare memory.
+    """
+    from samebits.fleet import choice
+    from samebits.fleet.host import disk_shares, memory
+    from samebits.fleet.host.disk_shares import DiskShares
+    from samebits.fleet.host.outbox import Outbox
+    from samebits.fleet.host.saved_totals import SavedTotals
+
+    def values_of(spec):
+        return sum(each.real_size for each in spec.graph.parameters)
+
+    def choose_shape(spec, *more, real=choice.choose_shape):
+        disk = random.choice(DISK_BYTES_A_VALUE) * values_of(spec)
+        lean = {"copies": 1, "spool_bytes": values_of(spec) // 4, "owner_bytes": 0}
+        return replace(real(spec, *more), disk_bytes=disk, **lean)
+
+    def init(shares, loop, spec, *more, real=DiskShares.__init__):
+        disk_shares.DIFFERENCES = int(USUAL_DIFFERENCES * values_of(spec))
+        real(shares, loop, spec, *more)
+
+    def keep_looking(shares, real=DiskShares._keep_looking):
+        real(shares)
+        used, limit = local_files.own_bytes(tempfile.gettempdir()), shares._shape.disk_bytes
+        states, outbox = shares._memory.on_disk, shares._outbox
+        uses = {"states": states, "differences": shares._differences.on_disk}
+        uses |= {"frames": outbox._spool.on_disk, "waiting frames": outbox.held_on_disk}
+        for use in {name for name, nbytes in uses.items() if nbytes} - seen:
+            seen.add(use)
+            _note_reached(f"{use} on a small disk", config)
+        used -= mmap.PAGESIZE * len(shares._memory._in_files)  # A file ends with a whole page.
+        is_over = states > limit - shares._left or used > limit
+        looks[0] = looks[0] + 1 if shares._left and is_over else 0
+        if looks[0]:
+            facts = {"pid": os.getpid(), "looks": looks[0], "used": used, "limit": limit}
+            facts["left"] = shares._left
+            with Path(config).with_name("disks").open("a") as file:
+                file.write(json.dumps(facts | uses) + "\n")
+
+    def fits(nbytes, real=memory._fits_in_memory):
+        return real(nbytes) and illness(Path(config).with_name("starved")) != str(os.getsid(0))
+
+    seen, looks = set(), [0]
+    mock.patch.multiple(memory, LEAST_FILE_BYTES=1 << 14, _fits_in_memory=fits).start()
+    _count_calls(Outbox, "leave_the_disk", "starved states", config)
+    choice.choose_shape = choose_shape
+    DiskShares.__init__, DiskShares._keep_looking = init, keep_looking
+    _count_calls(SavedTotals, "write", "saved totals", config)
+    _count_calls(Outbox, "_lose", "lost parcels", config)
 
 
 def parcels(config):

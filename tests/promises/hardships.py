@@ -106,6 +106,25 @@ class Hardships(Outliving, Steering):
         self._strike_twice()
         self._aims.pop()
 
+    def _cut_a_notice_short(self):
+        """Two leavers are killed a moment after an heir has their totals, and before its state."""
+
+        def strike(*hosts):
+            leavers = self.random.sample(hosts, 2)
+
+            def notify():
+                for client in leavers:
+                    self._signal(client, SIGTERM, "launcher", [client.pid])
+
+            file, _ = self._in_trap("an inheritance", notify)
+            self.note("sprung", moment="an inheritance")
+            self._idle(self.random.uniform(0, self.timeout / 2))
+            self._kill(*leavers)
+            file.unlink()
+            return leavers
+
+        self._spare(strike)
+
     def _join_past_a_sleeper(self):
         """An owner sleeps for less than a time-out, just as two joiners ask it for weights."""
 
@@ -199,6 +218,9 @@ class Hardships(Outliving, Steering):
             file.unlink()
             self.note("fault", name="power cut")
             self._server.lose_power()
+        for trace in Path(self.url).glob("traces/*/rank-*"):  # They aren't synced, by design.
+            if not trace.stat().st_size:
+                trace.unlink()
         self._ask("verify")
 
     def _wake_the_old_leader(self):
@@ -231,7 +253,7 @@ class Hardships(Outliving, Steering):
             return
         self._calm(least=MACHINES)
         self.note("fault", name="delayed link")
-        with paths.delayed(self.network, self.random.randrange(MACHINES), seconds=0.1):
+        with paths.delayed(self.network, self.random.randrange(MACHINES), 0.1, self.note):
             self._goes_on("a delayed link")
             self._ended([self._strike(SIGKILL, "")])
             self._host()

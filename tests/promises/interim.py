@@ -4,6 +4,7 @@ import tomllib
 
 LONG_PASS = 5.0  # seconds
 UNSAVED_GENERATIONS = 3
+WATCHDOG = 600.0  # seconds, by default
 LAST_STEPS = 2  # that ranks may take once they have been told to stop
 
 
@@ -20,6 +21,7 @@ def has_a_cause(history, entry):
         precedes_a_long_pass(history, start, entry)
         or redoes_unsaved_steps(before)
         or rescues_a_stop(history, start, entry)
+        or follows_a_long_callback(history, start, entry)
     )
 
 
@@ -49,8 +51,7 @@ def redoes_unsaved_steps(entries):
 
 def rescues_a_stop(history, start, entry):
     """Whether a leaver was waiting, and the generation ended about there."""
-    steps = [each for each in history.logged("steps") if each["generation"] == start["number"]]
-    if steps[-1]["records"][-1]["step"] > entry["checkpoint"]["step"] + LAST_STEPS:
+    if not ends_there(history, start, entry):
         return False
     began = history.ledger.not_before(start["index"])
     gone = {end["client"] for end in history.of["exit"] if end["at"] < began}
@@ -58,3 +59,23 @@ def rescues_a_stop(history, start, entry):
         fault["at"] < history.ledger.not_after(entry["index"]) and fault["client"] not in gone
         for fault in history.faults("SIGTERM", "SIGINT", "notice")
     )
+
+
+def follows_a_long_callback(history, start, entry):
+    """Whether a fed job stood for over its watchdog's time, and the generation ended there."""
+    if not (history.is_fed and ends_there(history, start, entry)):
+        return False
+    earlier = entry["checkpoint"]["step"] - LAST_STEPS
+    moves = [x for x in steps_of(history, start) if x["records"][-1]["step"] <= earlier]
+    moved = history.ledger.not_before([start, *moves][-1]["index"])
+    watchdog = start.get("settings", {}).get("cluster.watchdog", WATCHDOG)
+    return history.ledger.not_after(entry["index"]) - moved > watchdog
+
+
+def ends_there(history, start, entry):
+    last = steps_of(history, start)[-1]["records"][-1]["step"]
+    return last <= entry["checkpoint"]["step"] + LAST_STEPS
+
+
+def steps_of(history, start):
+    return [each for each in history.logged("steps") if each["generation"] == start["number"]]

@@ -4,6 +4,7 @@ import json
 from collections import Counter, defaultdict
 
 OPEN_STEPS = 2
+LOOKS = 10  # at a disk, in the second for which a new state waits for room
 GROWTH = {"kB": 3 << 10, "threads": 4, "files": 4}
 
 
@@ -152,6 +153,20 @@ def no_process_keeps_growing(history):
                 yield f"{process['name']} grew from {most} to {process[what]} {what}"
 
 
+def a_host_keeps_to_its_disk(history):
+    """layout.md: states take what was planned for them, and all else gives way to them."""
+    for look in history.of["overfull disk"]:
+        if look["looks"] == LOOKS + 1:
+            yield f"a host's files stayed beyond its plan: {look}"
+
+
+def no_message_crosses_in_the_clear(history):
+    """network.md, on what a listener can read."""
+    for cable in history.of["cable"]:
+        if cable["readable"]:
+            yield f"{cable['readable']} of {cable['packets']} packets had a readable message"
+
+
 def the_storm_met_a_fleet(history):
     """No promise, but a storm in lockstep would pass all the others."""
     if history.job.get("fleet") and not (steps(history) and history.logged("members")):
@@ -168,7 +183,9 @@ def summary(history):
         return ""
     spared = Counter(not host["struck"] for host in history.of["processes"])[True]
     waits = ", ".join(f"{e['seconds']:.0f} s ({e['despite']})" for e in history.of["went on"])
-    return (
+    facts = "packets", "flipped", "late"
+    cables = [{name: cable[name] for name in facts} for cable in history.of["cable"]]
+    return f"\nCables: {cables}." * bool(cables) + (
         f"\n{len(set(numbers.values()))} fleets took {steps(history)} steps under {len(numbers)} "
         f"leaders, with {len(history.logged('members'))} changes of hosts. Hosts were spared "
         f"{spared} times. From a lasting fault to four more steps: {waits or 'none'}."
@@ -184,5 +201,7 @@ PROMISES = [
     kept_time_is_no_more_than_has_passed,
     nobody_vouches_for_a_wrong_machine,
     no_process_keeps_growing,
+    a_host_keeps_to_its_disk,
+    no_message_crosses_in_the_clear,
     the_storm_met_a_fleet,
 ]

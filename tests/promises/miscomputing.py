@@ -30,8 +30,8 @@ class Miscomputing(Fleet):
         super().__init__(folder, seed, store, timeout, large)
         # The fewer the checks, the more steps and saves lie between an error and its void.
         self.settings["cluster.spot_checks"] = self.random.choice([0.001, 0.002, 0.004, 0.01])
-        self.moments = self.random.sample(MOMENTS, len(MOMENTS))
-        self.moments.insert(seed % 3, "self-test")
+        self.wrong_moments = self.random.sample(MOMENTS, len(MOMENTS))
+        self.wrong_moments.insert(seed % 3, "self-test")
         self._core, self._names = folder / "core", count()
         self._errors = self._core.with_suffix(".errors")
         self._program = ["env", *environment(self._core, "miscompute"), *SAMEBITS]
@@ -78,7 +78,7 @@ class Miscomputing(Fleet):
 
     def _wrong(self):
         """From a sound job, through the machine's fault and its repair, to a sound job again."""
-        self.moments.append(moment := self.moments.pop(0))
+        self.wrong_moments.append(moment := self.wrong_moments.pop(0))
         if self.random.random() < 0.4:  # It comes first, and so leads.
             self._dismiss(self.running("host"))
         mark, bad = len(self.events), self._bad_host()

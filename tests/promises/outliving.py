@@ -53,6 +53,8 @@ class Outliving(Fleet):
         for line in sorted(set((illness(self.folder / "opened") or "").splitlines())):
             facts = json.loads(line)
             self.note("opened", client=clients[facts.pop("session")], **facts)
+        for line in (illness(self.folder / "disks") or "").splitlines():
+            self.note("overfull disk", **json.loads(line))
         super()._audit()
 
     def _spare(self, strike):

@@ -1,12 +1,11 @@
 """What a storm puts between a host and its world: a slow cable, a bucket's path and a cloud."""
 
-import heapq
 import json
-import random
 import re
-import select
 import socket
 import socketserver
+import subprocess
+import sys
 import threading
 import time
 from contextlib import contextmanager, suppress
@@ -14,13 +13,18 @@ from datetime import UTC, datetime
 from email.utils import format_datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+from tests.promises import cable
+
 CUTS = ("silent", "deaf", "reset")
 ALL_PROTOCOLS, SOL_PACKET, KEEP_OFFLOADS, IGNORE_OUTGOING = 3, 263, 15, 23
 
 
 @contextmanager
-def delayed(network, host, seconds):
-    """The host's packets take up to a fifth more than `seconds` each way, and so change order."""
+def delayed(network, host, seconds, note, flips=0.0):
+    """The host's packets take up to a fifth more than `seconds` each way, and so change order.
+
+    `note` then gets what the cable has seen.
+    """
 
     def tap(device):
         end = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, 0)
@@ -30,26 +34,16 @@ def delayed(network, host, seconds):
         end.bind((device, ALL_PROTOCOLS))
         return end
 
-    def carry(ends):
-        packets = []
-        while not over.is_set():
-            for end in select.select(ends, [], [], 0.005)[0]:
-                due = time.monotonic() + seconds * random.uniform(1, 1.2)
-                heapq.heappush(packets, (due, 1 - ends.index(end), end.recv(1 << 17)))
-            while packets and packets[0][0] <= time.monotonic():
-                _, to, packet = heapq.heappop(packets)
-                ends[to].send(packet)
-
-    over = threading.Event()
     with network.unplugged(host) as devices:
         one, other = network.call_in("hub", lambda: [tap(each) for each in devices])
-        with one, other:
-            (thread := threading.Thread(target=carry, args=([one, other],))).start()
+        ends = one.fileno(), other.fileno()
+        command = [sys.executable, "-P", cable.__file__, *map(str, (seconds, flips, *ends))]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with one, other, subprocess.Popen(command, pass_fds=ends, **pipes) as process:
             try:
                 yield
             finally:
-                over.set()
-                thread.join()
+                note("cable", **json.loads(process.communicate()[0]))
 
 
 class BucketPath(socketserver.ThreadingTCPServer):

@@ -41,6 +41,11 @@ class LocalDisk:
         self._image.unlink()
         self._mount()
 
+    def mount_again(self):
+        """As after a boot: the journal is replayed, and files with no name are freed."""
+        self._run("umount", self.place)
+        self._run("mount", "-o", "loop", self._image, self.place)
+
     @property
     def taken(self):
         return shutil.disk_usage(self._root).used - self._empty
@@ -58,6 +63,9 @@ class LocalDisk:
             yield
         finally:
             self._run("fsfreeze", "--unfreeze", self.place)
+
+    def empty(self):
+        (self._root / "filler").unlink()
 
     def fail(self, how):
         if how == "full":

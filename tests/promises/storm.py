@@ -40,10 +40,10 @@ PLANTED = ("long_steps", "very_long_steps", "upload_turns")
 PLANTED += ("tight_saves", "held_directions", "shaky_mount")
 PLANTED += ("old_authors", "forgotten_hosts", "skipped_padding", "long_evaluations")
 PLANTED += ("lean_shapes", "wrong_clocks", "dear_updates", "slow_store", "unhurried")
-PLANTED += ("poisoned_pages", "spoilt_differences", "parcels", "stragglers")
+PLANTED += ("poisoned_pages", "spoilt_differences", "parcels", "stragglers", "small_disks")
 CONDITIONS = (*PLANTED, "zones", "default_timeout", "short_notice", "int8_full")
 CONDITIONS += ("default_saves", "overlapping_saves", "slow_backups", "two_stages", "unequal_hosts")
-CONDITIONS += ("int8_max",)
+CONDITIONS += ("int8_max", "bad_links")
 EDITS = {
     "int8_full": ('precision = ".*"', 'precision = "int8-full"'),
     "int8_max": ('precision = ".*"', 'precision = "int8-max"'),

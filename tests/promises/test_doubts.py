@@ -24,6 +24,15 @@ def test_it_lasts_until_a_recheck_has_agreed_with_those_steps():
     assert spans(*train("ac", 2, 6), agreed) == [(2, math.inf)]
 
 
+def test_a_recheck_settles_only_for_the_machines_that_sat_out():
+    def recheck(jury):
+        agreed = {"type": "redone", "agreed": {"first": 2, "last": 5}}
+        return {"type": "generation", "workers": list(jury)}, agreed
+
+    assert spans(*train("ab", 2, 5), *recheck("cd"), *recheck("ac")) == [(2, 4)]
+    assert spans(*train("ab", 2, 5), *recheck("ac"), *recheck("bc")) == [(2, 6)]
+
+
 def test_the_authors_of_a_result_that_stands_are_not_in_doubt():
     assert not spans(*train("cd", 2, 5))
     assert spans({"type": "rewound", "step": 0}, *train("cd", 1, 5))

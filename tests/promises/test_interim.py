@@ -18,11 +18,12 @@ def trained(step, generation=1):
     return {"type": "steps", "generation": generation, "records": [{"step": step}]}
 
 
-def is_allowed(*entries, config="", seconds=20, faults=(), exits=()):
+def is_allowed(*entries, config="", seconds=20, faults=(), exits=(), is_fed=False):
     """The entries follow a save of step 100, and take so many `seconds`."""
     first = start(0) | {"checkpoint": None}
     history = history_of([first, saved(100), *entries])
     history.job["config"], history.of["exit"] = config, exits
+    history.is_fed = is_fed
     history.faults = lambda *names: [fault for fault in faults if fault["name"] in names]
     history.ledger.not_before, history.ledger.not_after = lambda _: 0, lambda _: seconds
     complaints = list(check.resumes_use_the_last_sound_checkpoint(history))
@@ -65,6 +66,15 @@ def test_one_may_rescue_the_last_steps_for_a_leaver():
     assert not is_allowed(*interim_at(105), faults=[NOTICE | {"at": 21}])
     assert not is_allowed(*interim_at(105), faults=[NOTICE], exits=[{"client": 0, "at": -1}])
     assert not is_allowed(*interim_at(105), trained(108), faults=[NOTICE])
+
+
+def test_one_may_rescue_a_feeds_steps_from_a_callback_that_outlasts_the_watchdog():
+    entries = interim_at(105, **{"cluster.watchdog": 8})
+    assert is_allowed(*entries, is_fed=True)
+    assert not is_allowed(*entries)
+    assert not is_allowed(*entries, is_fed=True, seconds=8)
+    assert not is_allowed(*entries, trained(108), is_fed=True)
+    assert not is_allowed(*interim_at(105), is_fed=True)
 
 
 def test_only_an_amendment_of_the_period_excuses_a_save_at_its_multiple():

@@ -57,7 +57,7 @@ def test_int8_muon_a_ramp_and_a_mixture_keep_the_promises_too(tmp_path):
 @pytest.mark.slow
 def test_a_machine_that_computes_wrongly_is_barred_though_the_leader_dies_unaware(tmp_path):
     storm = Miscomputing(tmp_path, 7, "directory", TIMEOUT)
-    storm.moments, storm.settings["cluster.spot_checks"] = ["unheard"], 1
+    storm.wrong_moments, storm.settings["cluster.spot_checks"] = ["unheard"], 1
     storm.relapses = 0
     record = storm.run(0, ["wrong"])
     assert check.broken_promises(record) == []

@@ -192,11 +192,19 @@ def _confirms(entry):
     return bool((entry.get("disputed") or {}).get("confirmed"))
 
 
-def _settles(entry, commit):
-    """Whether a recheck has agreed with the steps of `commit`, or had to before this entry."""
-    agreed, step = entry.get("agreed"), commit["records"][-1]["step"]
-    is_next = entry["type"] == "steps" and entry["generation"] > commit["generation"]
-    return is_next or bool(agreed and agreed["first"] <= step <= agreed["last"])
+def _settled_at(entries, index, doubted):
+    """Where each of the `doubted` has sat out of a recheck that agreed with that entry's steps.
+
+    Or else where training went on, before which that had to happen.
+    """
+    commit, left, jury = entries[index], set(doubted), ()
+    for at, entry in enumerate(entries[index:], index):
+        agreed, jury = entry.get("agreed"), entry.get("workers", jury)
+        if agreed and agreed["first"] <= commit["records"][-1]["step"] <= agreed["last"]:
+            left &= set(jury)
+        if not left or (entry["type"] == "steps" and entry["generation"] > commit["generation"]):
+            return at
+    return math.inf
 
 
 def spans_of_work_in_doubt(entries):
@@ -238,9 +246,8 @@ def spans_of_work_in_doubt(entries):
             continue
         new = sum(each["step"] > last and not each.get("skipped") for each in entry["records"])
         last = max(last, entry["records"][-1]["step"])
-        if any(name in owed for owed in (*debts, probation) for name in workers):
-            later = (n for n in range(index, len(entries)) if _settles(entries[n], entry))
-            yield index, next(later, math.inf)
+        if doubted := [name for owed in (*debts, probation) for name in workers if name in owed]:
+            yield index, _settled_at(entries, index, doubted)
         for owed in (*debts, probation):
             for name in owed.keys() & set(workers):
                 owed[name] -= new

@@ -70,6 +70,11 @@ def hashed(path, format=1):
     return document
 
 
+def test_earlier_releases_refuse_a_new_checkpoint_even_beside_their_own_log(tmp_path):
+    folder = Writer(open_store(tmp_path), ranks=1).save(6).log.state.latest.folder
+    assert hashed(tmp_path / folder / "manifest.json", 6)["known_amendments"]
+
+
 def test_a_reader_written_from_the_document_alone_gets_the_same_bytes():
     checkpoint = hashed(max(FROZEN.glob("log/*/*.json")))["state"]["checkpoints"][-1]
     step, generation = checkpoint["step"], checkpoint["generation"]

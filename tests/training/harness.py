@@ -78,9 +78,9 @@ def on_workers(job, layout, function, checkpoint=None, small_buckets=True, spot_
         worker = Worker(job, layout, memory, process, spot_checks)
         if checkpoint:
             store = open_store(checkpoint[0])
-            worker.load(store, read_manifest(store, checkpoint[1]))
+            worker.state.load(store, read_manifest(store, checkpoint[1]))
         else:
-            worker.initialize()
+            worker.state.initialize()
         result = function(worker)
         worker.close()
         return result

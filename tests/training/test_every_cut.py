@@ -47,7 +47,7 @@ def test_a_run_that_has_had_every_legal_cut_equals_the_reference(tmp_path, kind)
 
         def work(worker, step=done + 1):
             saved = take_steps(worker, [step])
-            shards = worker.snapshot().write(open_store(tmp_path), step, 1)
+            shards = worker.state.snapshot().write(open_store(tmp_path), step, 1)
             return saved, take_steps(worker, [step + 1]), shards
 
         saved, lost, shards = zip(*on_workers(job, layout, work, checkpoint), strict=True)

@@ -113,7 +113,7 @@ def test_a_checkpoint_holds_all_that_later_steps_need(tmp_path, saved, delay):
 
     def save(worker):
         take_steps(worker, range(1, saved + 1))
-        return worker.snapshot().write(open_store(tmp_path), saved, 1)
+        return worker.state.snapshot().write(open_store(tmp_path), saved, 1)
 
     shards = on_workers(job, LAYOUTS["hosts with TP"], save)
     checkpoint = commit(job, tmp_path, saved, expected.steps[saved - 1][-1], shards)

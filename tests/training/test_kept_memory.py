@@ -56,7 +56,7 @@ def test_what_the_last_generation_left_changes_no_bit():
 
     def work(host, rank, memory, process):
         worker = Worker(job, layout, memory, process)
-        worker.initialize()
+        worker.state.initialize()
         part = worker.step(1).partial_digest
         worker.close()
         return part

@@ -46,7 +46,7 @@ def test_integer_sums_log_the_references_norms_in_a_step_that_isnt_finite(tmp_pa
 def test_in_a_trial_the_ranks_go_on_past_a_step_that_isnt_finite():
     def skipped_steps(flags):
         def run(worker):
-            worker.initialize()
+            worker.state.initialize()
             return sum(worker.step(step, lambda: flags).record.skipped for step in range(1, 5))
 
         return on_workers(job, layout_of([1, 1]), run)
@@ -61,7 +61,7 @@ def test_in_a_trial_the_ranks_go_on_past_a_step_that_isnt_finite():
 
 def test_a_step_that_is_not_finite_tests_the_kernels_again():
     def run(worker):
-        worker.initialize()
+        worker.state.initialize()
         with patch.object(kernels, "adamw", lambda weight, *_, **__: weight.fill(np.nan)):
             worker.step(1)
             worker.step(2)

@@ -72,9 +72,9 @@ def _two_generations(job, folder, step, before, after, survivors, meddle, _):
 
     def first(host, rank, memory, process):
         worker = Worker(job, before, memory, process)
-        worker.initialize()
+        worker.state.initialize()
         result = take_steps(worker, range(1, step + 1))
-        shards = worker.snapshot().write(store, step, 1)
+        shards = worker.state.snapshot().write(store, step, 1)
         worker.close()
         return result, shards
 
@@ -89,10 +89,11 @@ def _two_generations(job, folder, step, before, after, survivors, meddle, _):
             worker.begin_early(scored=False)
         exchange, manifest = StateExchange(worker, memory, 0.0), read_manifest(store, checkpoint)
         assert exchange.read(
-            step, False, partial(worker.loader.read_chain, store, manifest, counting, ())
+            step, False, partial(worker.state.loader.read_chain, store, manifest, counting, ())
         )
-        assert worker.start_if_state_is(checkpoint)
-        is_early, weights = host in worker.kept_weights.early_readers, worker.kept_weights
+        assert worker.state.start_if_state_is(checkpoint)
+        weights = worker.state.kept_weights
+        is_early = host in weights.early_readers
         counts = is_early, *weights.bytes_kept_and_sent(), exchange.peers.nbytes, len(read)
         left = sum(np.count_nonzero(x) for arrays in memory.left.blocks.values() for x in arrays)
         result = take_steps(worker, range(step + 1, step + 4))
@@ -162,7 +163,7 @@ def test_a_full_save_is_whole_although_a_leaver_owns_nothing(tmp_path, recipe, s
 
     def save(worker):
         result = take_steps(worker, range(1, 3))
-        return result, worker.snapshot().write(open_store(tmp_path), 2, 1)
+        return result, worker.state.snapshot().write(open_store(tmp_path), 2, 1)
 
     results, shards = zip(*on_workers(job, layout, save), strict=True)
     assert not any(blocks for _, blocks in results[: layout.ranks[0]])

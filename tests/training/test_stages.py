@@ -114,7 +114,7 @@ def test_a_checkpoint_resumes_with_any_number_of_stages(tmp_path, recipe):
 
         def work(worker, done=done):
             steps = take_steps(worker, range(done + 1, done + 3))
-            return steps, worker.snapshot().write(open_store(tmp_path), done + 2, 1)
+            return steps, worker.state.snapshot().write(open_store(tmp_path), done + 2, 1)
 
         results, shards = zip(*on_workers(job, layout, work, checkpoint), strict=True)
         assert gather(results).steps == expected.steps[done : done + 2]

@@ -179,7 +179,7 @@ def test_a_sum_in_rank_order_is_caught():
     def work(host, rank, memory, process):
         reduce_scatter._merges = lambda shipment: oracle.left_to_right(len(shipment.parts))
         worker = Worker(job, layout, memory, process)
-        worker.initialize()
+        worker.state.initialize()
         return take_steps(worker, range(1, 4))
 
     planted = gather(spawn.run_ranks([4], lambda host: HostMemory(job.spec, layout, host), work))
@@ -241,7 +241,7 @@ def test_a_rank_with_another_spec_is_refused_on_every_rank():
 
     def work(host, rank, memory, process):
         with pytest.raises(Refused) as refusal:
-            Worker(jobs[host], layout, memory, process).initialize()
+            Worker(jobs[host], layout, memory, process).state.initialize()
         return str(refusal.value)
 
     (message,) = set(

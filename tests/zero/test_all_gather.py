@@ -65,7 +65,9 @@ def test_weights_that_share_messages_change_no_bit(precision):
     job = job_of(*llama(layers=12, dim=48), precision=precision, batch=4)
 
     def work(worker):
-        messages = [message for each in worker._all_gathers[0]._receives for _, message in each]
+        messages = [
+            message for each in worker._copies.all_gathers[0]._receives for _, message in each
+        ]
         return take_steps(worker, [1, 2, 3]), {len(each.buckets) for each in messages}
 
     results, lengths = zip(*on_workers(job, layout_of([1, 3, 2], tp=2), work), strict=True)
@@ -107,7 +109,7 @@ def test_a_flip_just_before_a_snapshot_or_its_copy_is_not_saved(tmp_path, before
         worker.step(1)
         if before:
             flip(worker, "embed.weight", 200)
-        snapshot = worker.snapshot()
+        snapshot = worker.state.snapshot()
         if not before:
             flip(worker, "embed.weight", 200)
         snapshot.write(open_store(tmp_path), 1, 1)
@@ -130,7 +132,7 @@ def test_a_flip_in_a_frozen_weight_is_found(tmp_path, where):
         else:
             blocks = worker.optimizer.blocks()
             next(arrays for block, arrays in blocks if block.id == 0)[0][0, 0] += 1
-            worker.snapshot().write(open_store(tmp_path), 1, 1)
+            worker.state.snapshot().write(open_store(tmp_path), 1, 1)
 
     with pytest.raises(Diverged, match=r"embed\.weight"):
         on_workers(job_of(model, data, precision="bf16"), layout_of([1]), work)

@@ -79,7 +79,7 @@ def weight_bytes(job, layout, encode=None):
 
         worker.mesh.send = noting
         if encode:
-            worker._all_gathers[0]._encoder.encode = encode
+            worker._copies.all_gathers[0]._encoder.encode = encode
         return take_steps(worker, range(1, 5)), sizes
 
     results, sizes = zip(*on_workers(job, layout, work), strict=True)
@@ -114,7 +114,7 @@ def test_weights_never_pile_up_behind_a_decoder_that_gets_no_core():
     def work(worker):
         worker.weights()  # the initial ones have all come
         all_gather.MOST_UNDECODED_BYTES = 1  # here, since ranks may not be forks of this process
-        decoding, stuck = worker._all_gathers[0]._decoding, threading.Event()
+        decoding, stuck = worker._copies.all_gathers[0]._decoding, threading.Event()
         decoding._thread.submit(stuck.wait)
         submit, arrived, queued = decoding._thread.submit, decoding._arrived, []
         decoding._thread.submit = lambda *call: (queued.append(stuck.is_set()), submit(*call))
@@ -140,8 +140,8 @@ def test_weights_travel_whole_where_no_frame_leaves_the_machine():
     def work(host, rank, memory, process):
         process.mesh.loopback = True
         worker = Worker(job, layout, memory, process)
-        worker._all_gathers[0]._encoder = None  # so that coding anything fails
-        worker.initialize()
+        worker._copies.all_gathers[0]._encoder = None  # so that coding anything fails
+        worker.state.initialize()
         result = take_steps(worker, [1, 2, 3])
         worker.close()
         return result

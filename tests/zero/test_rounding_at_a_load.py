@@ -19,7 +19,7 @@ def test_a_core_that_rounds_the_weights_wrongly_is_stopped():
             out.flat[5::16] ^= 1
 
         with patch.object(kernels, "convert", convert):
-            worker.initialize()
+            worker.state.initialize()
 
     job = job_of(*llama(), precision="bf16")
     with pytest.raises(Diverged, match="rounded"):

@@ -28,7 +28,7 @@ def train_and_save(job, layout, folder, steps, checkpoint=None, generation=1, de
     last = steps[-1]
 
     def work(worker):
-        result, snapshot = take_steps(worker, steps), worker.snapshot()
+        result, snapshot = take_steps(worker, steps), worker.state.snapshot()
         take_steps(worker, range(last + 1, last + 1 + delay))
         return result, snapshot.write(open_store(folder), last, generation)
 
@@ -114,7 +114,7 @@ def test_a_flip_in_state_at_rest_stops_the_next_step(precision, kind, slot, what
 def test_a_flip_in_state_at_rest_is_not_saved(tmp_path, precision, kind, slot, what):
     def work(worker):
         worker.step(1)
-        snapshot = worker.snapshot()
+        snapshot = worker.state.snapshot()
         flip_state(worker, UP, slot)
         snapshot.write(open_store(tmp_path), 1, 1)
 

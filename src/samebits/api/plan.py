@@ -26,6 +26,7 @@ from samebits.api.plan_report import (
 )
 from samebits.cluster.protocol.fleet.layouts import layout_of
 from samebits.config import Count, LayoutWishes, Overrides, Positive, Section, Settings
+from samebits.data.new_files import require_the_jobs_tokens
 from samebits.errors import NoMemory, Refused
 from samebits.fleet import choice, projection
 from samebits.fleet.choose_shape import memory_of
@@ -134,6 +135,7 @@ def plan(
     wishes = config.convert(replace(wishes, link_gbit=link), LayoutWishes, "layout")
     spec = job.draft
     require_startable(job, settings.eval)
+    require_the_jobs_tokens([job.data], job.sources)
     gflops = rates.core_gflops or usual_gflops(spec.train.precision, wishes.isa)
     rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
     settings = replace(settings, layout=wishes)

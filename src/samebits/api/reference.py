@@ -7,20 +7,11 @@ from functools import partial
 from os import PathLike
 from typing import Any
 
-from samebits.api.reference_generation import (
-    Overtaken,
-    ReferenceGeneration,
-    StopRequest,
-    require_sound_kernels,
-)
+from samebits.api.reference_generation import Overtaken, ReferenceGeneration, require_sound_kernels
+from samebits.api.reference_stop import StopRequest
 from samebits.api.training import OnEvent, OnStep, job_for, listener, resolve_for
 from samebits.arithmetic import machine
-from samebits.cluster.host.launch import (
-    Interrupted,
-    Outcome,
-    Stopped,
-    require_counts,
-)
+from samebits.cluster.host.launch import Interrupted, Outcome, Stopped, require_counts
 from samebits.config import Overrides, Settings
 from samebits.job import Job
 from samebits.job.feeding import require_a_function

@@ -1,6 +1,5 @@
 """One generation of the reference trainer: it resumes, rechecks, trains, commits and saves."""
 
-import signal
 import socket
 import time
 from collections.abc import Callable
@@ -8,6 +7,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from samebits.api.reference_stop import StopRequest
 from samebits.api.training import OnEvent
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster import events
@@ -19,10 +19,10 @@ from samebits.cluster.protocol.terms import (
     unamended_values,
     with_given,
 )
+from samebits.compat.old_endings import evidence_in_the_ending
 from samebits.config import Checkpoints, Settings
-from samebits.data.dataset import Batch
-from samebits.data.feed import FeedCalls, FeedInterrupted, Signalled
-from samebits.errors import Damaged, Diverged, NonFinite, Refused, SamebitsError
+from samebits.data.feed import Signalled
+from samebits.errors import Damaged, Diverged, NonFinite, Refused
 from samebits.graph.blocks import blocks_of
 from samebits.job import Job
 from samebits.job.amended import change_for, held_out_record
@@ -61,8 +61,6 @@ from samebits.store.log.held_out import with_held_out
 from samebits.store.log.parts import Checkpoint, Host
 from samebits.store.log.run_log import RunLog
 from samebits.system import machine
-from samebits.system.interruption import call_until
-from samebits.system.signals import ECHO_SECONDS
 from samebits.training.loop import StepPart, take_steps
 from samebits.trust.authors import with_authors
 from samebits.trust.faults import Gap, Suspect, hostname_of, machine_of
@@ -77,46 +75,6 @@ _Trainer = tuple[Reference, FrozenWeights]
 
 class Overtaken(Exception):
     """An amendment or a void has changed a step that was computed already, or about to be."""
-
-
-class StopRequest:
-    """A request to save and stop, and the signal that made it, if one did."""
-
-    def __init__(self) -> None:
-        self.asked = False
-        self.signal: int | None = None
-        self._since = 0.0
-        self._is_calling = self._is_urgent = False
-
-    def ask(self, number: int | None = None) -> None:
-        if number == self.signal == signal.SIGINT and time.monotonic() > self._since + ECHO_SECONDS:
-            raise KeyboardInterrupt
-        self.asked = True
-        if number and not self.signal:
-            self.signal, self._since = number, time.monotonic()
-        self._is_urgent |= number not in (None, signal.SIGINT)
-        if self._is_calling and self._is_urgent:
-            raise FeedCalls.interruption()
-
-    def call_feed(self, function: Callable[[], Batch]) -> Batch:
-        """No rows count after a signal. Ctrl-C lets the call end, so a notebook can train again."""
-
-        def call() -> Batch:
-            try:
-                self._is_calling = True
-                return function()
-            finally:
-                self._is_calling = False
-
-        try:
-            if not self.signal:
-                rows = call_until(lambda: self._is_urgent, FeedCalls.interruption, call)
-                if not self.signal:
-                    return rows
-        except (FeedInterrupted, SamebitsError):
-            if not self.signal:
-                raise
-        raise Signalled
 
 
 class ReferenceGeneration:
@@ -223,7 +181,7 @@ class ReferenceGeneration:
         host = Host(socket.gethostname(), 1, machine=kernels.instruction_set())
         damage = " ".join(self._damaged.values())
         cause = f"reference, past a damaged checkpoint: {damage}" if damage else "reference"
-        if evidence := new_evidence.evidence_in_the_ending(self._log.state):
+        if evidence := evidence_in_the_ending(self._log.state):
             self._append(evidence)
         state = self._log.state
         _require_trusted(state)

@@ -52,6 +52,7 @@ from samebits.sources import Sources
 from samebits.spec import Spec
 from samebits.store import Store, open_store
 from samebits.store.evidence.findings import forget_finding, unlogged_findings
+from samebits.store.log.entries import Rewound
 from samebits.store.log.held_out import held_out_in
 from samebits.store.log.run_log import RunLog
 from samebits.store.once import check_once
@@ -299,8 +300,7 @@ def job_for(
         job.sources = sources
         return job
     for path, finding in unlogged_findings(store, log.state):
-        if (path, finding) in unlogged_findings(store, log.state):  # Each host kept its own copy.
-            _log_finding(log, finding)
+        _log_finding(log, path, finding)
         forget_finding(path, store)
     log_dropped_endings(log)
     require_the_suspected_name(log)
@@ -353,7 +353,17 @@ def _with_kept_weights(store: Store, job: Job) -> Job:
     return kept
 
 
-def _log_finding(log: RunLog, finding: Finding) -> None:
+class _Logged(Exception):
+    """The log has a finding by now. Each host kept its own copy, and they may start together."""
+
+
+def _log_finding(log: RunLog, path: Path, finding: Finding) -> None:
+    def void(now: RunLog) -> Rewound:
+        if (path, finding) not in unlogged_findings(now.store, now.state):
+            raise _Logged
+        return late_void(finding, now.state)
+
     require_consistent(log.store)
-    interject(open_store(log.store.url), lambda now: late_void(finding, now.state))
+    with suppress(_Logged):
+        interject(open_store(log.store.url), void)
     log.refresh()

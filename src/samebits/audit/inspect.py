@@ -240,7 +240,7 @@ def inspect(
     before = StateBefore(spec)
     try:
         inputs = brought_inputs(log, eras_of(log), job, data, computers.overrides)
-        recomputer = Recomputer(inputs, computers.compute, on_step, on_event)
+        recomputer = Recomputer(inputs, computers.compute, on_step, on_event, meeting)
         stored = recomputer.recompute(stretch, before.put)
         if computers.undecided:
             raise undecided(min(computers.undecided))

@@ -103,6 +103,7 @@ def _audits(facts: Report) -> _Html:
         heads = ("Receipt", "Result", "Steps that matched", "Processors", "Head")
         table = _table(map(_receipt_row, audits.receipts), heads, "receipts")
         note = "A receipt is as good as the word of its signer, or else of whoever gave it to you."
+        note += " None vouches for a held-out loss, or for a layer's norms."
     else:
         table, note = _Html(), "No receipt was given. samebits replay --json prints one."
     return _tag(

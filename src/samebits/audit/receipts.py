@@ -36,6 +36,7 @@ class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
 
     `steps` matched, and `equal` counts them, those between a checkpoint and `first` included.
     With a `seed`, they are a `sample` of the range's `stretches`. `time` is a Unix time.
+    The log's metrics that were `not_compared` are named as in "eval/*", which is all held-out ones.
     `signer` is the public key that made the `signature`.
     """
 
@@ -57,6 +58,7 @@ class Replay(Struct, frozen=True, tag_field="receipt", tag=1):
     time: Number
     followed_skips: tuple[Number, ...] = ()  # see `audit.old_skips`
     undecided: tuple[Number, ...] = ()  # steps that were equal on only one half of the cores
+    not_compared: tuple[str, ...] = ()
     signer: str | None = None
     signature: str | None = None
 

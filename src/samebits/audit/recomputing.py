@@ -2,11 +2,12 @@
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import zip_longest
 
 from samebits.audit.computers import OnStep
 from samebits.audit.inputs import Inputs, Mismatch
+from samebits.audit.shared_starts import note_start, noted_starts
 from samebits.audit.stretches import Stretch
 from samebits.cluster.events import Notice
 from samebits.compat.old_skips import OldSkips
@@ -17,7 +18,7 @@ from samebits.job.data_finder import Era, era_after
 from samebits.optim.optimizer import Floats
 from samebits.results import digest
 from samebits.results.record import StepRecord, has_other_rows, redo_difference
-from samebits.store import open_store
+from samebits.store import Store, open_store
 from samebits.store.checkpoints.commit import write_manifest
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.manifests import Manifest, read_manifest
@@ -36,12 +37,17 @@ Compute = Callable[[Job, int, Start, OnStep, OnBlock | None], None]
 
 @dataclass(frozen=True)
 class Recomputer:
-    """`matched` gets each step that has the log's bits."""
+    """`matched` gets each step that has the log's bits. Hosts meet in the `scratch` store.
+
+    `not_compared` gathers the kinds of metric that the log has for those steps, and a replay lacks.
+    """
 
     inputs: Inputs
     compute: Compute
     matched: OnStep
     on_event: Callable[[Notice], None]
+    scratch: Store | None = None
+    not_compared: set[str] = field(default_factory=set)
 
     def recompute_all(self, stretches: Sequence[Stretch]) -> None:
         for stretch, following in zip_longest(stretches, stretches[1:]):
@@ -54,12 +60,18 @@ class Recomputer:
     def recompute(self, stretch: Stretch, on_block: OnBlock | None = None) -> Job:
         """Raises `Mismatch` at a difference. `on_block` gets the state after the last step."""
         store, damage = stretch.log.store, []
-        for checkpoint in stretch.starts():
+        noted = noted_starts(self.scratch, stretch.last) if self.scratch else {}
+        listed = stretch.starts()
+        for checkpoint in stretch.starts(noted):
             job = self._job(stretch, checkpoint.step)
             try:
-                start = store.url, read_manifest(store, checkpoint)
+                start = store.url, noted.get(checkpoint) or read_manifest(store, checkpoint)
+                if self.scratch and checkpoint not in noted:
+                    note_start(self.scratch, stretch.last, store, checkpoint)
                 return self._from(start, job, stretch, on_block)
             except Damaged as error:
+                if checkpoint not in listed:
+                    continue
                 if was_retired(store, checkpoint):  # The run is live, and has newer ones by now.
                     return self.recompute(stretch._replace(log=RunLog(store)), on_block)
                 damage.append(str(error))
@@ -114,6 +126,7 @@ class Recomputer:
     def _compare(self, stretch: Stretch, found: StepRecord) -> None:
         if logged := stretch.steps.get(found.step):
             compare_steps(logged, found)
+            self.not_compared.update(_kinds_not_compared(logged, found))
             self.matched(found)
         # Its entry was lost. The next step covers it, unless that starts from a checkpoint.
         elif (saved := stretch.digest_of(found.step)) not in (None, found.digest):
@@ -140,6 +153,13 @@ def _is_whole(stretch: Stretch, checkpoint: Checkpoint) -> bool:
     return True
 
 
+def _kinds_not_compared(logged: StepRecord, found: StepRecord) -> set[str]:
+    names = logged.metrics.keys() - found.metrics.keys()
+    if logged.eval_loss is not None:
+        names.add("eval/loss")
+    return {name.partition("/")[0] + "/*" for name in names}
+
+
 def compare_steps(logged: StepRecord, found: StepRecord) -> None:
     """Raises `Mismatch` if a recomputed step differs from the logged one.
 
@@ -152,16 +172,16 @@ def compare_steps(logged: StepRecord, found: StepRecord) -> None:
             "misreads it."
         )
         raise Mismatch("data", detail, found.step, redo)
-    for field, part in (
+    for name, part in (
         ("tokens", "the batch"),
         ("loss", "the forward pass"),
         ("grad_norm", "the backward pass"),
         ("digest", "the update, or by less than the loss and the norm show"),
     ):
-        if (ours := getattr(found, field)) != (theirs := getattr(logged, field)):
+        if (ours := getattr(found, name)) != (theirs := getattr(logged, name)):
             raise Mismatch(
                 "state",
-                f"Its {field} is {ours} here, and {theirs} in the log, so they part in {part}. "
+                f"Its {name} is {ours} here, and {theirs} in the log, so they part in {part}. "
                 "The data has the run's fingerprint and the model is the run's own, so this "
                 "machine or the run's computed wrongly, or the log was edited. A replay on a third "
                 "machine shows which. If only a plain replay differs, samebits has a bug.",

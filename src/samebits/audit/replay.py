@@ -134,6 +134,7 @@ def replay(
         equal[record.step] = record
 
     difference = None
+    not_compared: set[str] = set()
     other_rows: list[Refused] = []  # Only computing the steps shows whether they read those.
     bring = partial(
         brought_inputs,
@@ -147,7 +148,8 @@ def replay(
     )
     try:
         inputs = _inputs(bring, eras, in_range, stretches)
-        Recomputer(inputs, computers.compute, matched, tell).recompute_all(stretches)
+        recomputer = Recomputer(inputs, computers.compute, matched, tell, shared, not_compared)
+        recomputer.recompute_all(stretches)
     except Mismatch as found:
         difference = found.difference
     if other_rows and not difference:
@@ -175,6 +177,7 @@ def replay(
         time=int(time.time()),
         followed_skips=tuple(step for step in sorted(equal) if was_followed(equal[step])),
         undecided=tuple(sorted(computers.undecided)),
+        not_compared=tuple(sorted(not_compared)),
     )
     return msgspec.convert(signed(msgspec.to_builtins(receipt), key), Replay) if key else receipt
 

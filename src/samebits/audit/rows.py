@@ -16,7 +16,6 @@ from samebits.arithmetic.floats import Array
 from samebits.audit.given_inputs import brought_inputs
 from samebits.audit.inputs import Mismatch
 from samebits.audit.status import Run
-from samebits.audit.step_history import step_record
 from samebits.data.text.tokenizer import Tokenizer, load_tokenizer
 from samebits.data.text.tokenizer_hashes import unchanged_tokenizer
 from samebits.errors import Refused, SamebitsError
@@ -24,6 +23,7 @@ from samebits.job.data_finder import era_after, eras_of, memo_of
 from samebits.store import open_store
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import open_settled
+from samebits.store.log.step_search import step_record
 from samebits.text import printable
 
 

@@ -4,16 +4,20 @@ So the hosts meet, save and recover as they do in training. The audited run is o
 A scratch run borrows the state that it starts from, and saves its last only if that is asked for.
 """
 
-import os
+import time
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack, nullcontext
 from dataclasses import dataclass, field
+from functools import partial
+from typing import get_args
 
 import msgspec
 from msgspec import Struct
 
 from samebits import __version__, config
+from samebits.audit.activity import Activity, condition_of
 from samebits.audit.inputs import Mismatch
+from samebits.audit.shared_starts import checkpoint_of
 from samebits.cluster.events import Event, Notice, Saved, Started
 from samebits.cluster.host.launch import Stopped, run_hosts
 from samebits.errors import Damaged, Diverged, Refused, SamebitsError, Unavailable
@@ -21,19 +25,25 @@ from samebits.job import Job
 from samebits.results.record import StepRecord, redo_difference
 from samebits.store import Store, open_store
 from samebits.store.backends.borrowing import BorrowingStore
+from samebits.store.checkpoints.chains import chain_of
 from samebits.store.checkpoints.contents import CheckpointReader
-from samebits.store.checkpoints.manifests import Manifest, manifest_name, read_manifest
+from samebits.store.checkpoints.manifests import manifest_name
 from samebits.store.checkpoints.shards import FROZEN_FOLDER
-from samebits.store.hashed import decode_hashed
 from samebits.store.log.entries import Generation
+from samebits.store.log.lease import read_lease
 from samebits.store.log.parts import Checkpoint
-from samebits.store.log.records import last_index
 from samebits.store.log.run_log import RunLog
+from samebits.store.scratch import require_apart
 from samebits.system import local_disk, machine
 from samebits.training.local import Start
 
 _REQUEST = "replay.json"
 MOST_TRIES = 5  # of a stretch: on all cores, and then on each half in turn, with one spoiled
+_LOOK_SECONDS = 1.0
+_FOLLOWS = (
+    "The checkpoint that the other hosts began from has been deleted. This host follows their "
+    "steps, and joins them once they have saved their whole state."
+)
 
 
 class Request(Struct, frozen=True):
@@ -52,11 +62,7 @@ class Request(Struct, frozen=True):
 
 def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> Request:
     """The first host's request, by whose head all read a growing run. `runs` stay untouched."""
-    for run in runs:
-        if _resolved(scratch.url).startswith(_resolved(run)):
-            raise Refused(f"A replay never writes to the run. Choose a --scratch outside {run}.")
-    if last_index(scratch) >= 0:
-        raise Refused(f"{scratch.url} holds a run. Choose an empty place for --scratch.")
+    require_apart(scratch, runs)
     ours = msgspec.structs.replace(ours, release=__version__)
     try:
         first = msgspec.json.decode(
@@ -71,10 +77,6 @@ def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> Request
                 f"{getattr(ours, name)}. Give every host the same line, or use a new --scratch."
             )
     return first
-
-
-def _resolved(url: str) -> str:
-    return (url if "://" in url else os.path.realpath(url)) + "/"
 
 
 def differs(step: int | None) -> Notice:
@@ -104,7 +106,6 @@ class _StepChecker:
     """
 
     store: Store
-    origin: Checkpoint | None
     tried: _Tries
     settings: config.Settings
     compare: Callable[[StepRecord], None]
@@ -126,9 +127,8 @@ class _StepChecker:
             self.told.append(event)
             if self.on_event:
                 self.on_event(event)
-        elif isinstance(event, Notice) and self.origin:
-            # This host still waits for others, who will go elsewhere if they can't read this.
-            read_manifest(self.store, self.origin)
+        elif isinstance(event, Notice) and (gone := _lost_state(RunLog(self.store))):
+            raise gone  # This host still waits for others, who will go elsewhere.
 
     def catch_up(self) -> RunLog:
         """Checks the steps that other hosts have logged while this one was away."""
@@ -194,9 +194,11 @@ class Hosts:
         with ExitStack() as stack:
             scratch = self.scratch or open_store(stack.enter_context(local_disk.temporary_folder()))
             # A try that met a damaged checkpoint stays there, and another of that step needs room.
+            origin = start and checkpoint_of(scratch, last, *start)
             began = RunLog(open_store(scratch.path(name))).state.origin
-            if start and began and began != (origin := _checkpoint_of(*start)):
+            if origin and began and began != origin:
                 name += f"-from-{origin.manifest[:16]}"
+            compute_in = partial(self._compute_in, job, start, origin)
             halves = machine.halves() or [machine.cores()] * 2
             results: list[set[str]] = [set(), set()]  # by half
             differed: list[tuple[int | None, int]] = []  # the half, or None for all, and the step
@@ -206,7 +208,7 @@ class Hosts:
                 url = scratch.path(name + f"-try-{number}" * (number > 1))
                 try:
                     with machine.confined_to(halves[half]) if number > 1 else nullcontext():
-                        self._compute_in(url, job, last, start, report, tried)
+                        compute_in(url, last, report, tried)
                 except _Unconfirmed as found:
                     differed.append((half if number > 1 else None, tried.done + 1))
                     if number > 1:
@@ -219,41 +221,41 @@ class Hosts:
                     return undecided
                 with machine.confined_to(halves[1 - half]):
                     url = scratch.path(f"{name}-try-{number + 1}")
-                    return self._differences(url, job, start, matched, differed[0][1])
+                    return self._differences(partial(compute_in, url), matched, differed[0][1])
         raise Diverged(
             f"The replay's own hosts don't agree with each other: {MOST_TRIES} tries differed from "
             "the log in different ways. That says nothing about the run. Use other machines."
         )
 
     def _differences(
-        self, url: str, job: Job, start: Start, matched: dict[int, StepRecord], last: int
+        self, compute: Callable[..., None], matched: dict[int, StepRecord], last: int
     ) -> set[int]:
         """The first step up to `last` that comes out otherwise than it has, if one does."""
         again: list[StepRecord] = []
         self.on_done = None  # It has had the last step's state.
-        self._compute_in(url, job, last, start, again.append, _Tries(min(matched) - 1))
+        compute(last, again.append, _Tries(min(matched) - 1))
         known = (record for record in again if record.step <= last)
         return set([x.step for x in known if redo_difference(x, matched[x.step])][:1])
 
     def _compute_in(
         self,
-        url: str,
         job: Job,
-        last: int,
         start: Start,
+        origin: Checkpoint | None,
+        url: str,
+        last: int,
         on_step: Callable[[StepRecord], None],
         tried: _Tries,
     ) -> None:
-        store, origin = open_store(url), None
+        store = open_store(url)
         borrowed = [start[1].folder, *(part.folder for part in start[1].chain)] if start else []
         if start:
-            origin = _checkpoint_of(*start)
             borrowed.append(FROZEN_FOLDER)
             store = BorrowingStore(store.url, start[0], *borrowed)
         try:
             if start:
                 RunLog(store).start(job.spec.encode(), origin=origin, chain=start[1].chain)
-            self._train(store, origin, job, tried, last, on_step)
+            self._train(store, job, tried, last, on_step)
             if self.on_done:
                 self.on_done(RunLog(store))
         except Damaged as error:
@@ -272,16 +274,14 @@ class Hosts:
     def _train(
         self,
         store: Store,
-        origin: Checkpoint | None,
         job: Job,
         tried: _Tries,
         last: int,
         on_step: Callable[[StepRecord], None],
     ) -> None:
-        checker = _StepChecker(store, origin, tried, self.settings, on_step, self.on_event)
+        checker = _StepChecker(store, tried, self.settings, on_step, self.on_event)
         try:
-            state = checker.catch_up().state
-            if (state.saved if self.on_done else state.step) < last:
+            if self._has_work(checker, last):
                 run_hosts(
                     job,
                     self.settings,
@@ -309,10 +309,32 @@ class Hosts:
         if tried.done < last:
             raise Unavailable(f"{store.url} has no record of step {tried.done + 1}. Run it again.")
 
+    def _has_work(self, checker: _StepChecker, last: int) -> bool:
+        """Whether steps are left, once this host can load the state for them.
 
-def _checkpoint_of(url: str, manifest: Manifest) -> Checkpoint:
-    """The log's name for a manifest, which has the hash of its stored bytes."""
-    store = open_store(url)
-    name = manifest_name(manifest.checkpoint(""))
-    hash = decode_hashed(store.read(name), Manifest, f"The manifest {store.path(name)}")[1]
-    return manifest.checkpoint(hash)
+        Until then it only follows the log, since to join would cost the others their steps.
+        """
+        has_told = False
+        while True:
+            log = checker.catch_up()
+            if (log.state.saved if self.on_done else log.state.step) >= last:
+                return False
+            if not (gone := _lost_state(log)):
+                return True
+            condition, _ = condition_of(log, read_lease(log.store), 0.0, time.time())
+            if not log.state.under_way or condition not in get_args(Activity):
+                raise gone
+            if self.on_event and not has_told:
+                self.on_event(Notice(_FOLLOWS))
+            has_told = True
+            time.sleep(_LOOK_SECONDS)
+
+
+def _lost_state(log: RunLog) -> Damaged | None:
+    """The error if a scratch run has no full save of its own, and the borrowed one is deleted."""
+    origin = log.state.origin
+    if origin is None or any(each != origin for each in log.state.full_checkpoints):
+        return None
+    if all(log.store.size(manifest_name(part)) for part in (origin, *chain_of(log.state, origin))):
+        return None
+    return Damaged(f"{origin.folder} has been deleted.")

@@ -1,6 +1,6 @@
 """Which steps a replay computes, in which run, and from which checkpoints."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from math import inf
 from typing import NamedTuple
@@ -10,14 +10,14 @@ from msgspec.structs import replace
 
 from samebits.audit.status import Run
 from samebits.errors import Damaged, Refused
-from samebits.results.record import StepRecord, redo_difference
+from samebits.results.record import StepRecord
 from samebits.store.checkpoints.manifests import manifest_name
 from samebits.store.checkpoints.retention import kept_for_good
-from samebits.store.log.entries import Amended, RunState, Steps
+from samebits.store.log.entries import Amended, Rewound, RunState, Steps
 from samebits.store.log.parts import Checkpoint, Parent
 from samebits.store.log.records import Record
 from samebits.store.log.run_log import RunLog
-from samebits.store.log.steps import committed
+from samebits.store.log.steps import committed, with_lost_rewinds
 from samebits.store.log.survey import last_good_state
 
 
@@ -65,9 +65,14 @@ class Stretch(NamedTuple):
         voided = [c for c in voided if size(manifest_name(c)) is not None]
         return [c for c in (*voided, *state.checkpoints) if c.digest == self.digest_of(c.step)]
 
-    def starts(self) -> list[Checkpoint]:
-        """The checkpoints from which this stretch's spec leads to its first step, best first."""
-        usable = [c for c in self.checkpoints() if self.floor <= c.step < self.first]
+    def starts(self, also: Iterable[Checkpoint] = ()) -> list[Checkpoint]:
+        """The checkpoints from which this stretch's spec leads to its first step, best first.
+
+        It considers `also` some that the run may no longer list.
+        """
+        ours = [c for c in also if c.digest == self.digest_of(c.step)]
+        known = dict.fromkeys([*ours, *self.checkpoints()])
+        usable = [c for c in known if self.floor <= c.step < self.first]
         return sorted(usable, key=lambda checkpoint: checkpoint.step)[::-1]
 
     def before(self) -> "Stretch":
@@ -101,7 +106,7 @@ def sample_of(stretches: Sequence[Stretch], count: int, seed: str) -> list[Stret
 def go_back(log: RunLog, records: list[Record], head: str, last: int | None) -> list[Record]:
     """Sets `log` to what it was at `head`, and returns its history up to there.
 
-    Refused if a step up to `last` has been rewound since, and has come out otherwise.
+    Refused if a step up to `last`, by default the last that it had, is no longer that one.
     """
     hashes = [record.hash for record in records]
     if head not in hashes:
@@ -109,17 +114,31 @@ def go_back(log: RunLog, records: list[Record], head: str, last: int | None) -> 
             f"The replay in this scratch store began at head {head}, which is not in the log of "
             f"{log.store.url}. It is of another run, or the log was changed. Use a new --scratch."
         )
-    now = {record.step: record for record in committed(records) if record.step <= (last or inf)}
-    records = records[: hashes.index(head) + 1]
-    if head != log.head:
-        for then in committed(records):
-            if redo_difference(now.get(then.step, then), then):
-                raise Refused(
-                    f"{log.store.url} has another step {then.step} than when the replay in this "
-                    "scratch store began. Use a new --scratch."
-                )
-        log.state, log.head = last_good_state(records), head
-    return records
+    if head == log.head:
+        return records
+    count = hashes.index(head) + 1
+    then = last_good_state(records[:count])
+    last = last or then.step
+    since = (each for each in with_lost_rewinds(records) if each.index > records[count - 1].index)
+    if (kept := min(map(_last_kept, since), default=inf)) < min(last, then.step):
+        change = f"{log.store.url} has gone back to step {kept}"
+    elif _specs_of(log.state, last) != _specs_of(then, last):
+        change = f"Step {last} of {log.store.url} has been amended"
+    else:
+        log.state, log.head = then, head
+        return records[:count]
+    raise Refused(f"{change} since the replay in this scratch store began. Use a new --scratch.")
+
+
+def _specs_of(state: RunState, step: int) -> list[tuple[int | None, str]]:
+    return [(each.after, each.spec) for each in state.amendments_before(step)]
+
+
+def _last_kept(record: Record) -> float:
+    """The last of the steps before an entry that it leaves in the run."""
+    if isinstance(record.entry, Rewound):
+        return record.entry.step
+    return record.state.step if record.state else inf
 
 
 def forget_passing_checkpoints(log: RunLog) -> None:

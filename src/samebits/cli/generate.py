@@ -1,5 +1,6 @@
 """samebits generate"""
 
+import io
 import re
 import sys
 from typing import Any
@@ -76,6 +77,8 @@ def _talk(model: str, history: _Chat, as_json: bool, keys: dict[str, Any]) -> No
         raise click.UsageError("A conversation runs in one process. Use --threads.")
     with load(model, **loading) as loaded:
         loaded.tokenizer.chat_template()
+        if isinstance(sys.stdin, io.TextIOWrapper) and not sys.stdin.isatty():  # as any text file
+            sys.stdin.reconfigure(encoding="utf-8", errors="surrogateescape", newline=None)
         while True:
             if sys.stdin.isatty():
                 click.echo("> ", nl=False, err=True)

@@ -14,6 +14,8 @@ class _PathOrAddress(click.Path):
     """An address stays text, since a `Path` would drop one of its slashes."""
 
     def convert(self, value: Any, *context: Any) -> Any:
+        if not self.dir_okay and str(value).endswith("/"):
+            self.fail(f"{value} is the name of a folder. Name a file.", *context)
         return address_in(value) or super().convert(value, *context)
 
 

@@ -80,7 +80,8 @@ def command(config: Path, as_json: bool, **arguments: Any) -> None:
 def _lines(found: Plan) -> Iterator[tuple[str, str]]:
     hosts, rates = len(found.now.layout.ranks), found.rates
     yield "job", f"{found.parameters:,} parameters, {text.count(found.batch, 'row')} a step"
-    yield "epochs", ", ".join(f"{count:,.3g} of {name}" for name, count in found.epochs.items())
+    epochs = {name: float(f"{count:.3g}") for name, count in found.epochs.items()}
+    yield "epochs", ", ".join(f"{count:,g} of {name}" for name, count in epochs.items())
     yield "each host", f"{text.count(found.host.cores, 'core')}, {text.size(found.host.memory)}"
     stored = f"the store will hold up to {text.size(found.stored_bytes)}"
     sums = f", and {text.size(found.increment_bytes)} for each step" * bool(found.increment_bytes)

@@ -40,6 +40,8 @@ def _part(context: click.Context, option: click.Parameter, given: str | None) ->
 @click.option("--field", help="The field or column with text, messages or tokens. [default: text]")
 @click.option("--prompt-field", help="A JSON field that goes first and is left out of the loss.")
 @click.option("--seq", type=options.COUNT, help="Make each document one row, padded or cut to fit.")
+# Full rows spend no time on padding. It is off because a row then holds several documents, which a
+# user's own model must keep apart. Use it for many short chats. See journal/padding.md.
 @click.option("--pack", is_flag=True, help="Keep attention within documents, and fill rows.")
 @click.option("--skip-bad", is_flag=True, help="Leave out bad lines, and count them.")
 @click.option(

@@ -62,6 +62,11 @@ def command(run: str, as_json: bool, **rest: Any) -> None:
             f"Skipped as the log says: {first_few(skips, 10)}. Attention has an input there that "
             "isn't finite. Before release 0.3.0, some processors let even a hidden one through."
         )
+    if result.not_compared:
+        line = f"These metrics of the log were not compared: {first_few(result.not_compared, 10)}."
+        if "eval/*" in result.not_compared:
+            line += " `samebits eval --step` measures held-out ones."
+        say(printable(line))
     say(f"ok: steps {steps} are equal ({done})")
 
 

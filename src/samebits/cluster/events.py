@@ -12,6 +12,7 @@ class Started(Struct, frozen=True):
     """A generation begins, from the state after `step`. `cause` says why the last one ended.
 
     If it has several hosts that don't take the fleet's step, `why_no_fleet` has the reason.
+    A recheck or a handover, which never takes it, has none.
     """
 
     generation: int

@@ -11,15 +11,16 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from samebits.compat.old_rechecks import with_stored_suspicions
+from samebits.compat.old_rechecks import ended_by_a_self_test, with_stored_suspicions
 from samebits.errors import Damaged
 from samebits.store.backends.files import Store
 from samebits.store.hashed import format_of
-from samebits.store.log.entries import Ended, Generation, Rewound, RunState, Saved, Steps
+from samebits.store.log.entries import Ended, Generation, Rewound, RunState, Saved, Steps, Unproven
 from samebits.store.log.records import Record, election_slots, entry_name, read_record
+from samebits.trust.evidence import all_stored
 from samebits.trust.rechecks import LOGGED, Suspicion
 from samebits.trust.suspicions import not_rechecked, renewed, with_suspicions
-from samebits.trust.unproven import suspicions
+from samebits.trust.unproven import disputed_step, suspicions
 
 _LAST_FORMAT = 3  # that of release 0.4.0
 
@@ -80,3 +81,11 @@ def _between_generations(store: Store, state: RunState) -> Iterator[Record]:
             if isinstance(record.entry, Steps | Saved):
                 break
             yield record
+
+
+def evidence_in_the_ending(state: RunState) -> Unproven | None:
+    """The entry for evidence that an old release put only in an ending, which a start drops."""
+    is_in_the_ending = state.ended and (disputed_step(state) or ended_by_a_self_test(state))
+    if state.rechecks.suspicions is None and is_in_the_ending:
+        return Unproven(all_stored(state).rechecks)
+    return None

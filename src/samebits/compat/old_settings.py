@@ -2,8 +2,12 @@
 
 from samebits.config import Table
 from samebits.store.checkpoints.retention import retention_of
-from samebits.store.log.entries import Amended, RunState
+from samebits.store.log.entries import Amended, Generation, RunState
 from samebits.store.log.run_log import RunLog
+
+
+def predates_settings(generation: Generation) -> bool:
+    return generation.versions.get("samebits") in ("0.1.0", "0.2.0")
 
 
 def records_settings(log: RunLog) -> bool:

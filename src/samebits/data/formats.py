@@ -40,12 +40,16 @@ _MEGATRON_TYPES = {1: "u1", 2: "i1", 3: "<i2", 4: "<i4", 5: "<i8", 8: "<u2", 9: 
 _NOT_TOKEN_SUFFIXES = (".pkl", ".pickle", ".pt", ".safetensors", ".tar", ".tfrecord")
 _HEAD = 1024
 _SEQUENCES_CHECKED = 1 << 14
-PAIR_NOTE = b"# masked %s\n"  # a comment that ends the header of a .npy file
-_PAIR = re.compile(PAIR_NOTE % rb"(\w+)")
+# The comments that `prepare` ends the header of a .npy file with
+TOKENIZER_NOTE = b"# tokens %s "
+PAIR_NOTE = b"# masked %s\n"
 
 
 class ArrayFile(NamedTuple):
-    """An array in a file, in C order. `prepare` gives tokens and their mask one `pair` id."""
+    """An array in a file, in C order.
+
+    `prepare` gives tokens and their mask one `pair` id, and notes the `mark_of` their tokenizer.
+    """
 
     extent: Extent
     dtype: np.dtype[Any]
@@ -53,6 +57,7 @@ class ArrayFile(NamedTuple):
     pair: bytes | None = None
     is_bare: bool = False
     index_file: File | None = None  # Megatron's
+    tokenizer_mark: bytes | None = None
 
 
 def find(patterns: Paths, base: Path = Path()) -> list[Path]:
@@ -70,6 +75,8 @@ def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
         remote = pattern.startswith(bucket.SCHEME)
         bucket.file_at(pattern)  # which refuses any other kind of address
         paths = bucket.matching(pattern) if remote else matching_on_disk(pattern, base)
+        if not paths and remote and (folder := bucket.named(pattern)).is_dir():
+            raise Refused(f"{folder} is a folder. Name the files in it, as in {folder / '*'}.")
         if not paths:
             raise Refused(f"No file matches {pattern if remote else base / pattern}.")
         found += pairs_once(paths)
@@ -183,7 +190,7 @@ def open_npy(path: File) -> ArrayFile:
     """The array in a NumPy `.npy` file."""
     with opened(path) as file:
         try:
-            shape, by_columns, dtype, pair = _npy_header(file)
+            shape, by_columns, dtype, header = _npy_header(file)
         except (ValueError, TypeError, SyntaxError, tokenize.TokenError) as error:
             raise Refused(f"{path} is not a valid .npy file: {error}.") from None
         offset, size = file.tell(), size_of(file)
@@ -191,20 +198,25 @@ def open_npy(path: File) -> ArrayFile:
         raise Refused(f"{path} holds {dtype} in the shape {shape}. It must hold rows of numbers.")
     if by_columns and len(shape) > 1:
         raise Refused(f"{path} is in Fortran order. Save numpy.ascontiguousarray of it.")
-    return _array(path, offset, size, dtype, shape)._replace(pair=pair)
+    pair, mark = _noted(PAIR_NOTE, header), _noted(TOKENIZER_NOTE, header)
+    return _array(path, offset, size, dtype, shape)._replace(pair=pair, tokenizer_mark=mark)
 
 
-def _npy_header(file: BinaryIO) -> tuple[tuple[int, ...], bool, np.dtype[Any], bytes | None]:
+def _noted(note: bytes, header: bytes) -> bytes | None:
+    found = re.search(note % rb"(\w+)", header)
+    return found[1] if found else None
+
+
+def _npy_header(file: BinaryIO) -> tuple[tuple[int, ...], bool, np.dtype[Any], bytes]:
     first_version = npy.read_magic(file) == (1, 0)
     length = file.read(2 if first_version else 4)
     # NumPy would read a header of any stated length before it checked that length.
     if (size := int.from_bytes(length, "little")) > 1 << 16:
         raise ValueError("its header is over 64 KiB")
     header = io.BytesIO(length + file.read(size))
-    pair = _PAIR.search(header.getvalue())
     read = npy.read_array_header_1_0 if first_version else npy.read_array_header_2_0
     with _PARSING:
-        return *read(header), pair[1] if pair else None
+        return *read(header), header.getvalue()
 
 
 def _llmc(path: File, head: bytes, size: int) -> ArrayFile:

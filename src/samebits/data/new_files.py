@@ -4,7 +4,9 @@ They look at neighbouring files, and later releases add to them. So they are no 
 dataset, and never stand in the way of a run that has begun.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import partial
 
 import numpy as np
 
@@ -23,8 +25,10 @@ from samebits.data.formats import (
 from samebits.data.held_out_leaks import ranges_of
 from samebits.data.masks import require_own_masks
 from samebits.data.separators import require_end_tokens
+from samebits.data.table import tokenizer_of
+from samebits.data.text.tokenizer import BYTES, Tokenizer, load_tokenizer, mark_of
 from samebits.data.tokens import Tokens, head_of
-from samebits.errors import Refused
+from samebits.errors import Refused, SamebitsError
 from samebits.sources import Sources
 
 _MOST_FILES = 16  # of a dataset, evenly spread, whose first documents are looked at
@@ -47,7 +51,50 @@ def require_sound_files(
             _require_sound(whole)
             _require_stated_type(whole, files)
     if sources is not None:
+        require_the_jobs_tokens(new, sources)
         require_end_tokens(new, sources)
+
+
+def require_the_jobs_tokens(datasets: Iterable[Dataset], sources: Sources) -> None:
+    require_own_tokens(datasets, partial(_tokenizer, sources), "set data.tokenizer to")
+
+
+def require_own_tokens(
+    datasets: Iterable[Dataset],
+    tokenizer: Callable[[], Tokenizer | Refused | None],
+    how_to_name: str,
+) -> None:
+    """Refuses a file that `prepare` made with another vocabulary than the model's `tokenizer`.
+
+    If that isn't known, the files must agree with each other.
+    """
+    wholes = (whole for dataset in datasets for whole, _ in ranges_of(dataset))
+    arrays = (array for whole in wholes if isinstance(whole, Tokens) for array in whole.arrays)
+    marked = {array.tokenizer_mark: array.extent.path for array in arrays if array.tokenizer_mark}
+    known = tokenizer() if marked else None
+    if known is None or isinstance(known, Refused):  # Token files need no tokenizer.
+        if len(marked) > 1:
+            one, other, *_ = marked.values()
+            raise Refused(
+                f"{one} and {other} were prepared with different tokenizers, so a token means "
+                "another thing in each. Prepare them with the same --tokenizer."
+            )
+        return
+    for mark, path in marked.items():
+        if mark_of(known) not in (mark, None):
+            used = "as bytes" if mark == BYTES.encode() else "with another tokenizer"
+            raise Refused(
+                f"{path} was prepared {used}, so its tokens mean other things to this model. "
+                f"Prepare it again with the model's --tokenizer, or {how_to_name} the one that "
+                "made it."
+            )
+
+
+def _tokenizer(sources: Sources) -> Tokenizer | None:
+    if name := tokenizer_of(sources):
+        with suppress(SamebitsError):
+            return load_tokenizer(*name)
+    return None
 
 
 def _require_stated_type(tokens: Tokens, every: Iterable[Tokens]) -> None:

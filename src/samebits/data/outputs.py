@@ -78,6 +78,8 @@ def whole_output(main: File, overwrite: bool = True) -> Iterator[Output]:
         with userfiles.whole_output(main, overwrite) as output:
             yield output
         return
+    if main.afresh().is_dir():  # MinIO would stop listing the files in it.
+        raise Refused(f"{main} is a folder. Name a file to write, as in {main / 'NAME'}.")
     try:
         with ExitStack() as stack:
             uploads = _Uploads(stack, overwrite)

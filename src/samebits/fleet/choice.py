@@ -25,27 +25,15 @@ ON_THE_FLEETS_STEP = ", on the fleet's step"  # after a layout's description
 _MEMORY_BITS = 7  # that count of a host's memory, so that hosts of one kind get one shape
 
 
-def serves(job: Job, settings: Settings, hosts: Sequence[HostShape], has_checkpoint: bool) -> bool:
-    return not why_not(job, settings, hosts, has_checkpoint)
-
-
 def why_not(
     job: Job, settings: Settings, hosts: Sequence[HostShape], has_checkpoint: bool
 ) -> str | None:
     """What keeps the job from the fleet's step on these hosts, if anything does."""
-    why = known_why_not(job, settings, hosts, has_checkpoint)
-    return why or ("its dataset class has a fingerprint" if RowReader(job).is_stated else None)
-
-
-def known_why_not(
-    job: Job, settings: Settings, hosts: Sequence[HostShape], has_checkpoint: bool
-) -> str | None:
-    """The reasons that can be told without running a user's code, which may fail."""
-    if obstacles := list(_obstacles(job, settings, hosts, has_checkpoint)):
+    if obstacles := list(obstacles_of(job.draft, settings, hosts, has_checkpoint)):
         return ", and ".join(obstacles)
     if 2 * sum(map(bool, shapes_for(job.draft, hosts, settings.layout))) <= len(hosts):
         return "half of the hosts or more lack the memory for the whole model"
-    return None
+    return "its dataset class has a fingerprint" if RowReader(job).is_stated else None
 
 
 def shapes_for(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes) -> list[Shape | None]:
@@ -65,10 +53,11 @@ def shapes_for(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes) -> 
     return [shape_for(rounded(host)) for host in hosts]
 
 
-def _obstacles(
-    job: Job, settings: Settings, hosts: Sequence[HostShape], is_saved: bool
+def obstacles_of(
+    spec: Spec, settings: Settings, hosts: Sequence[HostShape], is_saved: bool
 ) -> Iterator[str]:
-    spec, wishes = job.draft, settings.layout
+    """The reasons that need no data, and no search for a shape."""
+    wishes = settings.layout
     if len(hosts) < FEWEST_HOSTS:
         yield "it has only one host"
     if not spec.graph.integer_sums:

@@ -44,9 +44,7 @@ class Memory(NamedTuple):
 
     weights: int
     activations: int
-    streaming: (
-        int  # the ranks' rounded terms, any sums of them, and their codes on the way to the spool
-    )
+    streaming: int  # the ranks' rounded terms, their sums, and their codes on the way to the spool
     attention: int  # its spooled results
     owner: int  # states and totals
     update: int  # scratch for the largest shard's, or after a commit for the weights that arrive

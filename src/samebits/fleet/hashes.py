@@ -1,6 +1,5 @@
 """The hashes by which hosts check what they hold against the leader's table."""
 
-import math
 from functools import cache
 
 import numpy as np
@@ -9,6 +8,7 @@ from msgspec import msgpack
 from xxhash import xxh3_128
 
 from samebits.arithmetic.floats import Array
+from samebits.zero.integer.operations import by_row
 
 BYTES = 16
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)
@@ -55,10 +55,10 @@ def of_sums(sums: Array, rows: int | Array) -> int:
     flipped bit changes it, and almost surely any piece that is lost, stale or in another's place.
     A total's is the sum of its frames', so a total that waits long needs no hash at each add.
     """
-    values = sums.view(np.uint32).reshape(len(sums), math.prod(sums.shape[1:]))
+    values = by_row(sums.view(np.uint32))
     numbers = rows if np.ndim(rows) else rows + np.arange(len(sums))
-    by_row = np.einsum("ij,j->i", values, _column_weights(values.shape[1]))
-    return int(by_row @ _weights(np.asarray(numbers)))
+    row_sums = np.einsum("ij,j->i", values, _column_weights(values.shape[1]))
+    return int(row_sums @ _weights(np.asarray(numbers)))
 
 
 @cache

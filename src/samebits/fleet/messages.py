@@ -324,7 +324,7 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     that has heard none gets the last `roster` and `commit` too. The host has `room` for so many
     more parcels, of the steps that it is `ready` for. Its transfers with the `stalled` hosts don't
     move. `moves` grows whenever its work on a shard gets on, as by a file or an update. It
-    can own a `capacity` of so many values, or with None all shards. So many of its replicas have
+    can own a `capacity` of so many values, or with None all shards. So many of its `replicas` have
     `sums`, for parcels of several leaves.
     """
 
@@ -341,6 +341,7 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     checked: Checked = Checked()
     capacity: int | None = None
     sums: int = 0
+    replicas: int = 1
 
 
 class Differed(Struct, frozen=True, tag=True):

@@ -15,15 +15,11 @@ from samebits.data.bucket import File
 from samebits.data.corpus import samples_of
 from samebits.data.document_starts import with_start_tokens
 from samebits.data.formats import require_apart
-from samebits.data.held_out_leaks import (
-    files_read,
-    require_no_copies,
-    require_other_tokens,
-    trained_held_out_rows,
-)
+from samebits.data.held_out_leaks import files_read, require_no_copies, trained_held_out_rows
 from samebits.data.memo import afresh, confirmed, memo_for
 from samebits.data.mixture import checked_weights, require_a_weight
 from samebits.data.recorded import RecordedSource, addressed, names_held_out_files, sources_of
+from samebits.data.shared_tokens import require_other_tokens
 from samebits.data.shares import with_a_weight
 from samebits.data.table import as_a_mixture, files_of, held_out_files, tokenizes
 from samebits.data.text.tokenizer import BYTES

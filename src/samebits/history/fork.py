@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.status import Run
-from samebits.audit.step_history import step_record
 from samebits.cluster.protocol.terms import not_default
 from samebits.compat.callers_rows import with_the_runs_rows
 from samebits.compat.old_graphs import forking
@@ -50,6 +49,7 @@ from samebits.store.log.entries import Amended, Retired, RunState, Saved
 from samebits.store.log.parts import FOLDER_NAME, Checkpoint, Descent, Parent
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import with_lasting_head
+from samebits.store.log.step_search import step_record
 from samebits.store.log.steps import committed
 from samebits.store.restores.agreement import has_the_logs_amendments, require_consistent
 from samebits.store.restores.void_notes import descent_of, lost_faults

@@ -32,7 +32,6 @@ from samebits.data.held_out_leaks import (
     ranges_of,
     require_no_copies,
     require_other_rows,
-    require_other_tokens,
     require_split_off,
     trained_held_out_rows,
     trained_part,
@@ -41,6 +40,7 @@ from samebits.data.idle_keys import require_keys_read
 from samebits.data.memo import Memo
 from samebits.data.new_files import require_boundaries_read, require_sound_files
 from samebits.data.recorded import RecordedSource, sources_of
+from samebits.data.shared_tokens import require_other_tokens
 from samebits.data.shares import with_a_weight
 from samebits.data.table import held_out_rows
 from samebits.data.text.documents import is_text

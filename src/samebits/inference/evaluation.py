@@ -28,7 +28,7 @@ from samebits.data.formats import (
 )
 from samebits.data.memo import confirmed
 from samebits.data.mixture import to_score
-from samebits.data.new_files import require_sound_files
+from samebits.data.new_files import require_own_tokens, require_sound_files
 from samebits.data.table import held_out_files, held_out_rows, trained_field
 from samebits.data.text.documents import is_text
 from samebits.data.text.prepare import prepare
@@ -142,6 +142,7 @@ def evaluate(
         if data is not None:
             dataset.seal()
             require_sound_files([dataset])
+            require_own_tokens([dataset], runner.read_tokenizer, "name with --tokenizer")
         score = _score(runner, dataset, name, rows, term, on_progress, own=data is None)
     named = _own_sets(trained, seq) if data is None else {}
     sets = {

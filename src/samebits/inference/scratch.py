@@ -14,7 +14,7 @@ from samebits.errors import Diverged, Refused
 from samebits.graph.graph import Graph
 from samebits.models.trained.model import Trained
 from samebits.store import Store, open_store
-from samebits.store.log.records import last_index
+from samebits.store.scratch import require_apart
 
 _HASH_BYTES = 32
 _DISPUTE = "dispute"
@@ -81,10 +81,7 @@ class Scratch:
     def __init__(self, url: str | os.PathLike[str], trained: Trained) -> None:
         self._store, self._trained = open_store(url), trained
         self._requests = 0
-        if _resolved(self._store.url).startswith(_resolved(trained.name)):
-            raise Refused(f"Choose a --scratch outside {trained.name}, which is only read.")
-        if last_index(self._store) >= 0:
-            raise Refused(f"{self._store.url} holds a run. Choose an empty place for --scratch.")
+        require_apart(self._store, [trained.name])
 
     def agree(self, graph: Graph, asked: Mapping[str, object]) -> Results:
         """Refuses a request that is not the first host's."""
@@ -124,7 +121,3 @@ def _as_list(array: Any) -> object:
 
 def _checksum(path: str, body: bytes) -> bytes:
     return blake3(path.encode()).update(body).digest()
-
-
-def _resolved(url: str) -> str:
-    return (url.rstrip("/") if "://" in url else os.path.realpath(os.path.expanduser(url))) + "/"

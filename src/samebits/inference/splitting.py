@@ -9,6 +9,7 @@ import os
 import time
 import warnings
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import count
 from typing import Any, NamedTuple
 
@@ -32,6 +33,7 @@ from samebits.transport.frames import derive_key
 from samebits.transport.mesh import Mesh, PeerLost
 
 _RESULT = "result"
+_AT_WORK = "at-work"
 _MOST_LOSSES = 5
 _SMALL_SUM_BYTES = 32 << 10  # one token's, which takes less time to send than a round trip
 _LOOK_SECONDS = 0.2
@@ -40,7 +42,7 @@ _BEATS = 30  # in a time-out
 
 
 class Patience(NamedTuple):
-    """The seconds that a host waits for a group to fill, and for a peer that is silent."""
+    """The seconds that a host waits for hosts while no group works, and for a silent peer."""
 
     group: float = 600.0
     peer: float = 60.0
@@ -158,6 +160,8 @@ def _join(split: Split, tell: Callable[[Any], None]) -> Mesh | None:
     processes.in_background(loop.run, lambda error: tell(processes.portable(error)))
     peers = [peer for peer in range(split.tp) if peer != rank]
     processes.in_background(lambda: _beat(mesh, peers, split.patience.peer), mesh.fail)
+    if rank == 0:
+        processes.in_background(lambda: _keep_spares(split), mesh.fail)
     return mesh
 
 
@@ -165,6 +169,7 @@ def _addresses(split: Split, first: int, tell: Callable[[Any], None]) -> list[Ad
     """Waits for the tickets of the group that begins with the `first`."""
     results, began, has_told = split.results, time.monotonic(), False
     found: list[Address] = []
+    sign = None
     while len(found) < split.tp:
         path = _ticket(results, first + len(found))
         if ticket := results.store.appeared(path):
@@ -176,6 +181,8 @@ def _addresses(split: Split, first: int, tell: Callable[[Any], None]) -> list[Ad
             continue
         if results.has(_RESULT):
             return None
+        if (latest := results.store.appeared(f"{results.folder}/{_AT_WORK}")) != sign:
+            sign, began = latest, time.monotonic()
         waited = time.monotonic() - began
         if waited > split.patience.group:
             raise Unavailable(
@@ -187,6 +194,14 @@ def _addresses(split: Split, first: int, tell: Callable[[Any], None]) -> list[Ad
             has_told = True
         time.sleep(_LOOK_SECONDS)
     return found
+
+
+def _keep_spares(split: Split) -> None:
+    """Spares wait for as long as this file keeps changing."""
+    while True:
+        with suppress(Unavailable):  # The group itself needs no store until it has finished.
+            split.results.store.replace(f"{split.results.folder}/{_AT_WORK}", os.urandom(8))
+        time.sleep(split.patience.peer / 2)
 
 
 def _ticket(results: Results, number: int) -> str:

@@ -13,7 +13,6 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from samebits.layout.layout import Layout
 from samebits.training.host_memory import HostMemory
 from samebits.training.totals import Totals, TotalsAllReduce
 from samebits.zero.all_gather import WeightAllGather
@@ -26,13 +25,12 @@ class KeptWeights:
 
     def __init__(
         self,
-        layout: Layout,
         memory: HostMemory,
         rank: int,
         all_gathers: Sequence[WeightAllGather],
         totals: TotalsAllReduce,
     ) -> None:
-        self._layout, self._memory, self._rank = layout, memory, rank
+        self._memory, self._rank = memory, rank
         self._all_gathers, self._totals = all_gathers, totals
         self.early_readers: list[int] = []
 

@@ -41,9 +41,9 @@ def with_worker(
     def work(host: int, rank: int, memory: HostMemory, process: spawn.RankProcess) -> Result:
         worker = Worker(job, layout, memory, process)
         if start is None:
-            worker.initialize()
+            worker.state.initialize()
         else:
-            worker.load(open_store(start[0]), start[1])
+            worker.state.load(open_store(start[0]), start[1])
         result = function(worker)
         worker.close()
         return result

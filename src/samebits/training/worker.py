@@ -1,8 +1,7 @@
 """One rank's step. This is its owner side: from the summed gradient to the new weights.
 
 Forward and backward are in `training.compute`. With `train.delay` they run a step ahead of this
-side, so step t + 2 reads weights from step t's update: the master weights, moved on by that
-update's change. Odd and even steps then each have a working copy, and a `turn` says which.
+side. Loads and snapshots are in `training.owned_state`.
 """
 
 import math
@@ -10,7 +9,6 @@ import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from typing import cast
 
@@ -22,8 +20,7 @@ from samebits.arithmetic.kernels import Array
 from samebits.arithmetic.tree import Span
 from samebits.compat import capped_quanta
 from samebits.data import Dataset
-from samebits.errors import Damaged, Refused, SamebitsError
-from samebits.graph.nodes import ParameterInfo
+from samebits.errors import Refused, SamebitsError
 from samebits.job import Job
 from samebits.job.definition import MakeRows
 from samebits.layout.layout import Layout
@@ -32,11 +29,6 @@ from samebits.results import digest, held_out, metrics
 from samebits.results.non_finite import naming_bad_data
 from samebits.results.record import StepRecord
 from samebits.results.spot_checks import Turns
-from samebits.store import Store
-from samebits.store.checkpoints.frozen import FrozenWeights
-from samebits.store.checkpoints.manifests import Manifest, read_blocks, read_manifest
-from samebits.store.checkpoints.snapshot import Snapshot
-from samebits.store.log.parts import Checkpoint
 from samebits.system import shared
 from samebits.training.compute import ComputeSide
 from samebits.training.compute.assigned import AssignedCompute
@@ -48,11 +40,13 @@ from samebits.training.feeding import Feeding, no_function
 from samebits.training.host_memory import HostMemory
 from samebits.training.kept_weights import KeptWeights
 from samebits.training.loop import StepPart
+from samebits.training.owned_state import OwnedState
 from samebits.training.spawn import RankProcess
 from samebits.training.spot_checks.checks import SpotChecks
 from samebits.training.spot_checks.tally import Tally
-from samebits.training.state_loader import Reader, StateLoader, require_digest
+from samebits.training.state_loader import StateLoader
 from samebits.training.totals import ABANDON, TRIAL, Totals, TotalsAllReduce, named
+from samebits.training.working_copies import WorkingCopies
 from samebits.zero.all_gather import WeightAllGather
 from samebits.zero.sharded_optimizer import ShardedOptimizer
 from samebits.zero.whole_matrices import WholeMatrices
@@ -66,8 +60,18 @@ def _summary(total: Totals, attempt: quanta.Try) -> quanta.Summary:
     return quanta.Summary(attempt, total.saturated, total.term_peaks, total.coarsest, total.peaks)
 
 
+def _touch_weights(layout: Layout, memory: HostMemory, rank: int) -> ThreadPoolExecutor:
+    """The first touch of a working copy can take seconds, so it goes on beside the load."""
+    ranks = layout.ranks_on(memory.host)
+    # Only a host with every tp_rank reads all of the copy.
+    used = memory.weight_bytes if len(ranks) >= layout.tp else memory.weight_bytes[:0]
+    touching = ThreadPoolExecutor(1, "first touch")
+    touching.submit(shared.will_use, used, rank - ranks.start, len(ranks))
+    return touching
+
+
 class Worker:
-    """Every rank of a layout must make the same calls, in the same order, but for `snapshot`.
+    """Every rank of a layout must make the same calls, in the same order.
 
     `spot_checks` is the part of the time to spend on those, and the same on every rank.
     `machines` says which hosts share one, as in `Judges`. `make_rows` is this rank's feeder.
@@ -92,86 +96,55 @@ class Worker:
         self._checks = SpotChecks(layout, mesh, process.spin, spot_checks, turns, machines)
         self._spec = spec = job.spec
         self._memory, self._delay, self._span = memory, spec.train.delay, mesh.timeline.span
-        ranks = layout.ranks_on(memory.host)
-        # Only a host with every tp_rank reads all of the copy. Its first touch can take seconds.
-        used = memory.weight_bytes if len(ranks) >= layout.tp else memory.weight_bytes[:0]
-        self._touching = ThreadPoolExecutor(1, "first touch")
-        self._touching.submit(shared.will_use, used, rank - ranks.start, len(ranks))
-        self._all_gathers = [
+        touching = _touch_weights(layout, memory, rank)
+        all_gathers = [
             WeightAllGather(layout, memory, mesh, process.spin, turn)
             for turn in range(len(memory.copies))
         ]
-        shards = [each.own for each in self._all_gathers]
+        shards = [each.own for each in all_gathers]
         gradients = memory.summed_gradients(rank)
         space = memory.state.spaces[rank] if memory.state else None
         self.optimizer = ShardedOptimizer(spec, rank, memory, gradients, shards, space)
         self._matrices = WholeMatrices(layout, memory, memory.matrices, mesh, process.spin)
         self._totals = TotalsAllReduce(layout, memory.totals, mesh, process.spin)
-        self.loader = StateLoader(spec, self.optimizer, self._matrices, self._totals, mesh.timeline)
-        self.kept_weights = KeptWeights(layout, memory, rank, self._all_gathers, self._totals)
+        self._copies = WorkingCopies(memory, all_gathers, self.optimizer, self._totals)
+        loader = StateLoader(spec, self.optimizer, self._matrices, self._totals, mesh.timeline)
+        kept_weights = KeptWeights(memory, rank, all_gathers, self._totals)
         self._feeding = Feeding(job.data, make_rows, rank, self._totals)
-        self._replica = Replica(job, layout, memory, process, self._all_gathers, self._checks)
+        self._replica = Replica(job, layout, memory, process, all_gathers, self._checks)
         for_integers = StagedCompute if layout.stages else ClaimedCompute
         side = for_integers if spec.graph.integer_sums else AssignedCompute
         self.compute: ComputeSide = side(
             spec, layout, memory, mesh, self._replica, self.optimizer, self._totals
         )
-        self._snapshot: Snapshot | None = None
-        self.held_up: Callable[[], AbstractContextManager[None]] = nullcontext  # by a save
-        self._step = 0  # the last that is applied
+        self.state = OwnedState(
+            job,
+            layout,
+            memory,
+            self.optimizer,
+            loader,
+            self._copies,
+            kept_weights,
+            self.compute,
+            mesh.timeline,
+            touching,
+        )
         self._allowed = 0  # the last whose passes may begin
         self._holds_masters = False  # in a working copy, in place of the weights that a step reads
 
-    def initialize(self) -> str:
-        """Start from the initial weights, each made by its owner alone. Returns their digest."""
-
-        def initial_rows(info: ParameterInfo, start: int, stop: int) -> Array:
-            self.mesh.timeline.note_move()
-            return self.job.initial_rows(info, start, stop)
-
-        with self._span("initialize"):
-            return self._start(0, self.optimizer.initialize(initial_rows), None)
-
-    def load(
-        self,
-        store: Store,
-        manifest: Manifest,
-        read: Reader = read_blocks,
-        increments: Sequence[Checkpoint | Manifest] = (),
-    ) -> str:
-        """Start from a checkpoint of any layout, and any later `increments`. Returns the digest."""
-        if chain := manifest.chain:
-            later = [*chain[1:], manifest, *increments]
-            return self.load(store, read_manifest(store, chain[0]), read, later)
-        if manifest.spec != self._memory.spec_hash:
-            raise Damaged(
-                f"The checkpoint of step {manifest.step} is of another spec than the run's."
-            )
-        with self._span("load"):
-            self.loader.read_chain(store, manifest, read, increments)
-            last = increments[-1] if increments else manifest
-            return self._start(last.step, self.optimizer.finish_loading(), last.digest)
-
-    def start_if_state_is(self, checkpoint: Checkpoint) -> bool:
-        """Start from what the caller has put in the optimizer's blocks, if that has the digest."""
-        if (ours := self.loader.digest_if_state_is(checkpoint)) is None:
-            return False
-        self._start(checkpoint.step, ours, checkpoint.digest)
-        return True
-
     def use_kept_weights(self, step: int, may_begin: bool) -> bool:
         """Before the state after `step` is loaded. Returns whether `begin_early` must follow."""
-        self._step = self._allowed = step
+        self.state.step = self._allowed = step
         can_begin = isinstance(self.compute, IntegerCompute) and not self._spec.fed
         can_begin &= not quanta.measures(self._spec, step + 1)  # Its kept quanta are out of date.
         with self._span("kept weights"):
-            self.kept_weights.compare(step, may_begin and can_begin)
-        return bool(self.kept_weights.early_readers)
+            self.state.kept_weights.compare(step, may_begin and can_begin)
+        return bool(self.state.kept_weights.early_readers)
 
     def begin_early(self, scored: bool) -> None:
         """Run the next step's passes during the load, or without the weights get ready for them."""
-        step = self._step + 1
-        if self._memory.host in self.kept_weights.early_readers:
+        step = self.state.step + 1
+        if self._memory.host in self.state.kept_weights.early_readers:
             self.optimizer.set_masters_apart()
             self._allow_through(self._last_to_begin(step, scored, quanta.FIRST_TRY))
         elif isinstance(self.compute, IntegerCompute) and not self._memory.left.blocks:
@@ -212,7 +185,7 @@ class Worker:
 
         # 3. All-reduce the loss, the count of targets and the gradient's norm. If integer sums
         # didn't fit their quanta, parts 1 to 3 come once more.
-        buckets = self._all_gather_for(step).expect(step)
+        buckets = self._copies.all_gather_for(step).expect(step)
         total = self._add_up(step, ours, norms, flags, began)
         checked = self._checks.conclude(step, total.checks, self._third_opinion)
         may_abandon = not (checked and checked.difference)
@@ -235,78 +208,36 @@ class Worker:
             partial_digest = self._update_and_all_gather(decision, buckets)
         float_mode.require_standard()  # If it changed in this step, no part of that may count.
         self._checks.end(step, decision.applies, total.compute)
-        self._step = step
+        self.state.step = step
         record = self._record(decision, total, time.perf_counter() - began)
         return StepPart(record, partial_digest.tobytes(), total.flags, checked)
 
     def evaluate(self, dataset: Dataset, batches: int) -> metrics.Metrics:
         """The loss and metrics, without dropout, over the rows of the first `batches` batches."""
         if self._delay and not self._holds_masters:
-            self._all_gather_now(self._step, later=None)
+            self._copies.all_gather_now(self.state.step, self.state.step, later=None)
             self._holds_masters = True
-        ours = self.compute.score(dataset, batches, self._step)
+        ours = self.compute.score(dataset, batches, self.state.step)
         total = self._totals.all_reduce(ours)
         # The next step's checks would come after these scores had been committed.
-        for all_gather in self._all_gathers:
-            all_gather.wait_for_all()
-            all_gather.check_now()
-        self.optimizer.check_all(self._memory.turn_of(self._step))
+        self._copies.check_all(self.state.step)
         return held_out.means(self._spec.graph, total.sums)
 
     def all_flags(self, flags: int) -> int:
         """All ranks' flags, OR-ed, after a held-out pass: orders may have come during it."""
-        ours = Totals(f"the orders after step {self._step}", self.rank, flags=flags)
+        ours = Totals(f"the orders after step {self.state.step}", self.rank, flags=flags)
         return self._totals.all_reduce(ours).flags
 
     def weights(self) -> Mapping[str, Array]:
         """The working copy that this host reads in the next step, once all of it has arrived."""
-        self._all_gather_for(self._step + 1).wait_for_all()
-        return self._memory.copies[self._memory.turn_of(self._step + 1)].weights
-
-    def snapshot(self, frozen: FrozenWeights | None = None) -> Snapshot:
-        """The owned blocks as they are now, whatever steps are taken before it is written."""
-        self._detach_snapshot()
-        blocks = sorted((block.id, arrays) for block, arrays in self.optimizer.blocks())
-        ranks = self.layout.ranks[self._memory.host]
-        check, slots = self.optimizer.check_all, self._memory.upload_slots
-        self._snapshot = Snapshot(
-            self.rank, ranks, blocks, check, slots, self.layout.save_bytes, frozen
-        )
-        return self._snapshot
+        self._copies.all_gather_for(self.state.step + 1).wait_for_all()
+        return self._memory.copies[self._memory.turn_of(self.state.step + 1)].weights
 
     def close(self) -> None:
         """Return once every rank has all that was sent to it, so that any may exit."""
         self.compute.halt()
-        for all_gather in self._all_gathers:
-            all_gather.wait_for_all()
+        self._copies.wait_for_all()
         self._totals.all_reduce(Totals("the end", self.rank))
-
-    def _start(self, step: int, ours: digest.Partial, expected: str | None) -> str:
-        """Agree on the digest of the state after `step`, and fill the working copies from it."""
-        self._touching.shutdown()
-        self._step, self._allowed = step, max(step, self._allowed)
-        buckets = self._all_gather_for(step + 1).expect(step, is_first=True)
-        found = self._agree_on_digest(step, ours, expected)
-        self._mark_state(step)
-        self._write_and_send(step + 1, buckets, later=0)
-        if self._delay:
-            self._all_gather_now(step + 2, later=1)
-        # Only one copy awaits the frozen weights. And while other hosts compute, this one must
-        # claim no leaf that it would have to wait with.
-        if self._delay or self.kept_weights.early_readers:
-            self._all_gather_for(step + 1 + self._delay).wait_for_all()
-        return found
-
-    def _mark_state(self, step: int) -> None:
-        if self._memory.state:
-            self._memory.state.mark(self.rank, step)
-
-    def _agree_on_digest(self, step: int, ours: digest.Partial, expected: str | None) -> str:
-        subject = f"the start of spec {self._memory.spec_hash[:16]} from step {step}"
-        with self._span("totals"):
-            part = Totals(subject, self.rank, partial_digest=ours.tobytes())
-            total = self.compute.all_reduce(step, part)
-        return require_digest(step, total, expected)
 
     def _last_to_begin(self, step: int, scored: bool, attempt: quanta.Try) -> int:
         """No work is done ahead of a try that only measures, since the second would wait for it."""
@@ -315,17 +246,17 @@ class Worker:
 
     def _allow_through(self, last: int) -> None:
         """Let the compute side begin these steps, once the working copies are on their way."""
-        if not self._get_rows(self._step + 1):
-            raise StepAbandoned if self._feeding.is_stopped else no_function(self._step + 1)
-        needs_quanta = capped_quanta.needs_first(self._spec, self._step + 1)
+        if not self._get_rows(self.state.step + 1):
+            raise StepAbandoned if self._feeding.is_stopped else no_function(self.state.step + 1)
+        needs_quanta = capped_quanta.needs_first(self._spec, self.state.step + 1)
         if needs_quanta and isinstance(self.compute, IntegerCompute):
             self._set_first_quanta(self.compute)
         elif self._holds_masters:
-            self._all_gather_now(self._step + 2, later=1)
+            self._copies.all_gather_now(self.state.step + 2, self.state.step, later=1)
         self._holds_masters = False
         # A replay may run past the spec's last step, but no work is done ahead for that.
-        last = max(min(last, self._spec.train.steps), self._step + 1)
-        for step in range(self._allowed + 1, last + 1):
+        last = max(min(last, self._spec.train.steps), self.state.step + 1)
+        for step in range(max(self._allowed, self.state.step) + 1, last + 1):
             if not self._get_rows(step):  # No work is done ahead for a step that can't follow.
                 break
             self._checks.begin(step)
@@ -334,47 +265,22 @@ class Worker:
 
     def _get_rows(self, step: int) -> bool:
         """A feed makes them with the very weights that the step reads."""
-        return self._feeding.get_rows(step, self._all_gather_for(step).wait_for_all)
+        return self._feeding.get_rows(step, self._copies.all_gather_for(step).wait_for_all)
 
     def _set_first_quanta(self, compute: IntegerCompute) -> None:
         """No gradient has been seen yet, so the first leaves' are measured."""
         first = capped_quanta.first(self._spec, compute.peaks_by_leaf())
-        self._detach_snapshot()
+        self.state.detach_snapshot()
         self.optimizer.set_quanta(first)
         for later in range(1 + self._delay):
-            self._all_gather_now(1 + later, later)
-
-    def _all_gather_now(self, step: int, later: int | None) -> None:
-        """An all-gather apart from any update, into the working copy that `step` reads.
-
-        `later` is as in `ShardedOptimizer.write_copy`.
-        """
-        for each in self._all_gathers:
-            each.wait_for_all()
-        buckets = self._all_gather_for(step).expect(self._step)
-        self._totals.all_reduce(Totals(f"the weights for step {step}", self.rank))
-        self._write_and_send(step, buckets, later)
-
-    def _write_and_send(self, step: int, buckets: list[int], later: int | None) -> None:
-        all_gather, turn = self._all_gather_for(step), self._memory.turn_of(step)
-        all_gather.begin_writing(0 if later is None else step)
-        if is_read := self._memory.copies[turn].is_read_early:
-            self.optimizer.confirm_copy(turn, later or 0)
-        for bucket in buckets:
-            if not is_read:
-                self.optimizer.write_copy(bucket, turn, later)
-            all_gather.send(bucket, self._step)
-
-    def _all_gather_for(self, step: int) -> WeightAllGather:
-        """The all-gather of the working copy that `step` reads, and its update then writes."""
-        return self._all_gathers[self._memory.turn_of(step)]
+            self._copies.all_gather_now(1 + later, self.state.step, later)
 
     def _reduce(self, step: int, ours: Totals) -> Totals:
         self._checks.enter("reduction")
         with self._span("reduce-scatter"):
             ours = self.compute.reduce(step, ours)
         with self._span("check"):
-            self._check_weights(step)
+            self._copies.check_read_by(step)
         return ours
 
     def _add_up(
@@ -398,7 +304,7 @@ class Worker:
         self, step: int, attempt: quanta.Try, scored: bool, buckets: list[int]
     ) -> Totals:
         """This rank's totals of a second try, which reads the same working copy as the first."""
-        compute, all_gather = cast(IntegerCompute, self.compute), self._all_gather_for(step)
+        compute, all_gather = cast(IntegerCompute, self.compute), self._copies.all_gather_for(step)
         if recorder := self.optimizer.recorder:
             recorder.drop_sums()
         all_gather.cancel()
@@ -407,13 +313,6 @@ class Worker:
         ours = self._reduce(step, compute.passes(step))
         all_gather.resume(buckets)
         return ours
-
-    def _check_weights(self, step: int) -> None:
-        """Checks the weights that this step read, and that no update here will check."""
-        for each in self._all_gathers:  # The next weights come as differences from the latest.
-            each.wait_for_all()
-        self._all_gather_for(step).check_received(self._all_gathers[0])
-        self.optimizer.check_frozen()
 
     def _refuse_other_rows(
         self, step: int, ours: str, readers: Mapping[str, frozenset[int]]
@@ -448,7 +347,7 @@ class Worker:
                 totals = total.loss, divisor, total.exact_sum, summary, has_weight
                 return optimizer.decide(spec, step, *totals)
         except SamebitsError:
-            self._all_gather_for(step).cancel()
+            self._copies.all_gather_for(step).cancel()
             raise
 
     def _third_opinion(self, part: Tally) -> Tally:
@@ -461,18 +360,18 @@ class Worker:
         step, layout = decision.step, self.layout
         if decision.applies and self._memory.matrices.homes:
             self._orthogonalize(decision)
-        self._detach_snapshot()
-        self._mark_state(0)
-        self._all_gather_for(step).begin_writing(step + 1 + self._delay)
+        self.state.detach_snapshot()
+        self.state.mark(0)
+        self._copies.all_gather_for(step).begin_writing(step + 1 + self._delay)
         digests = [self.optimizer.frozen_digest]
         # What other threads updated would have to come back from their caches to be hashed. But
         # with a delay they are computing the next step.
         kernels.configure(layout.isa, layout.threads[self._memory.host] if self._delay else 1)
         for bucket in buckets:
             digests.append(self.optimizer.update(bucket, decision, self._matrices.orthogonalized))
-            self._all_gather_for(step).send(bucket, step)
+            self._copies.all_gather_for(step).send(bucket, step)
         kernels.configure(layout.isa, layout.threads[self._memory.host])
-        self._mark_state(step)
+        self.state.mark(step)
         return digest.add(digests)
 
     def _orthogonalize(self, decision: optimizer.Decision) -> None:
@@ -485,7 +384,7 @@ class Worker:
             self._matrices.run(decision.step, partial(self.optimizer.write_direction, decision))
             if self.optimizer.recorder:
                 self._matrices.wait_for_all()
-                self._detach_snapshot()
+                self.state.detach_snapshot()
                 self._totals.all_reduce(Totals(f"the update of step {decision.step}", self.rank))
 
     def _record(self, decision: optimizer.Decision, total: Totals, seconds: float) -> StepRecord:
@@ -506,10 +405,3 @@ class Worker:
             worst=total.worst,
             metrics=found | metrics.of_saturation(total.saturated, decision.grad_norm),
         )
-
-    def _detach_snapshot(self) -> None:
-        """Before the state changes, a save that is under way copies what it has yet to write."""
-        if self._snapshot:
-            with self._span("save wait"), self.held_up():
-                self._snapshot.detach()
-            self._snapshot = None

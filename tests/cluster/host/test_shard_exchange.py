@@ -36,7 +36,7 @@ class Recovery:
         self.job, self.folder = job_of(*llama(), precision="bf16"), folder
 
         def save(worker):
-            return take_steps(worker, [1]), worker.snapshot().write(open_store(folder), 1, 1)
+            return take_steps(worker, [1]), worker.state.snapshot().write(open_store(folder), 1, 1)
 
         results, shards = zip(*on_workers(self.job, layout_of([2, 2, 2], 2), save), strict=True)
         _, self.checkpoint = commit(self.job, folder, 1, gather(results).steps[0][3], shards)
@@ -66,7 +66,7 @@ class Recovery:
             (memory, held), store = prepared, open_store(folder)
             worker = Worker(job, layout, memory, process)
             exchange = ShardExchange(worker, memory.relayed[rank], held, 0)
-            worker.load(store, read_manifest(store, checkpoint), exchange.read)
+            worker.state.load(store, read_manifest(store, checkpoint), exchange.read)
             result = take_steps(worker, [2])
             worker.close()
             return result, Loading(own=exchange.own, peers=exchange.peers, store=exchange.store)

@@ -53,7 +53,7 @@ def test_an_amendment_is_seen_during_a_step_that_nothing_showed_to_be_slow(commi
     assert world.promises.step == committed and all(host.ranks.orders.stop for host in hosts)
 
 
-@pytest.mark.xfail(strict=True, reason="The ranks no longer have the state before that step.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The state before that step is gone.")
 def test_an_amendment_of_a_step_that_is_applied_but_not_committed_redoes_none():
     world = World(steps=10**6, checkpoint=Checkpoints(every=1000))
     (host,) = world.launch(1)

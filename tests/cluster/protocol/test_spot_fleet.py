@@ -8,6 +8,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import Terminate
 from samebits.cluster.protocol.requests import CollectGarbage
 from samebits.config import Checkpoints, Cluster
+from samebits.errors import Refused
 from samebits.layout.layout import NO_SEAT
 from samebits.store.log.entries import Saved, Steps
 from samebits.store.log.run_log import RunLog
@@ -23,7 +24,7 @@ from tests.cluster.simulation.scenes import (
     seeds,
     training,
 )
-from tests.cluster.simulation.world import Host, World
+from tests.cluster.simulation.world import Host, World, place
 
 PASS_SECONDS = 300
 
@@ -445,3 +446,39 @@ def test_a_flapping_host_helps_to_save_much_work_before_it_is_left_out():
         world.after(15 * turn, flapper.pause, 10)
     until_next_generation(world)
     assert flapper.name not in last_hosts(world) and not redone(world)
+
+
+def with_no_host_to_spare(age):
+    def needs_three(hosts, resizing):
+        if len(hosts) < 3:
+            raise Refused("The job doesn't fit in memory.")
+        return place(hosts, resizing)
+
+    world = with_sums(World(steps=ENDLESS, place=needs_three))
+    world.launch(3, remote=True)
+    reach(world, 10)
+    world.run(age)
+    return world
+
+
+@pytest.mark.parametrize("age", [0, 2 * TIMEOUT])
+@pytest.mark.parametrize("leads", [False, True])
+def test_a_leaver_that_the_others_have_no_room_for_hands_over_to_its_replacement(leads, age):
+    world = with_no_host_to_spare(age)
+    (world.leader if leads else members(world)[0]).terminate()
+    world.run(5)
+    Host(world, remote=True)
+    reach(world, world.promises.step + 3)
+    assert any(NO_SEAT in each.layout["seats"] for each in world.promises.generations)
+
+
+@pytest.mark.parametrize("age", [0, 2 * TIMEOUT])
+@pytest.mark.parametrize("leads", [False, True])
+def test_it_ends_within_its_notice_if_no_replacement_comes(leads, age):
+    world = with_no_host_to_spare(age)
+    leaver = world.leader if leads else members(world)[0]
+    leaver.terminate()
+    assert world.run(15, lambda: not leaver.alive)
+    assert leaver.result.saved == world.promises.step
+    Host(world, remote=True)
+    reach(world, world.promises.step + 3)

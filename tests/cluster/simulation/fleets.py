@@ -38,8 +38,8 @@ class ToyPlanner:
         self.too_small = set()
         self.shape = Shape()
 
-    def serves(self, hosts, has_checkpoint):
-        return True
+    def why_not(self, hosts, has_checkpoint):
+        return None
 
     def spec(self):
         return toy_spec(self._delay, self.leaves)

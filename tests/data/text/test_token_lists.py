@@ -7,6 +7,8 @@ import pytest
 
 import samebits
 from samebits import Refused
+from samebits.data.text.encoding import pieces
+from samebits.data.text.tokenizer import Bytes
 from tests import needs
 
 IDS = [[5, 6, 7], [], [8], None, [255, 0, 9, 10]]
@@ -64,8 +66,24 @@ def test_padding_goes_and_labels_become_the_mask(tmp_path, suffix, targets):
     assert prepared(path, seq=2) == ([[1, 2, 3], [5, 6, 0]], [[0, 1, 1], [0, 1, 0]])
 
 
-def test_a_class_label_is_no_mask(tmp_path):
-    assert prepared(saved(tmp_path, ".parquet", input_ids=[[1, 2]], labels=[1])) == ([1, 2], None)
+@pytest.mark.parametrize("label", [1, "1", "positive"])
+def test_a_class_label_is_no_mask(tmp_path, label):
+    path = saved(tmp_path, ".parquet", input_ids=[[1, 2]], labels=[label])
+    assert prepared(path) == ([1, 2], None)
+
+
+def test_labels_are_read_beside_tokens_of_the_json_type(tmp_path):
+    if not hasattr(needs.module("pyarrow"), "json_"):
+        pytest.skip("pyarrow has the JSON type from release 19 on")
+    columns = {"input_ids": ["[1, 2]"], "labels": ["[-100, 2]"]}
+    path = saved(tmp_path, ".parquet", lambda arrow: arrow.json_(), **columns)
+    assert prepared(path) == ([1, 2], [0, 1])
+
+
+def test_a_stored_run_still_reads_quoted_tokens_as_text(tmp_path):
+    path = saved(tmp_path, ".jsonl", input_ids=["1 2"])
+    (piece,) = pieces([path], Bytes(), "input_ids", new=False)
+    assert piece.tokens.tolist() == list(b"1 2\n")
 
 
 @pytest.mark.parametrize("suffix", [".jsonl", ".parquet"])
@@ -77,6 +95,10 @@ def test_a_class_label_is_no_mask(tmp_path):
         ({"input_ids": [[1, None]]}, "None in its field"),
         ({"input_ids": [[1.0, 2.0]]}, "1.0 in its field"),
         ({"input_ids": [[[1], [2]]]}, "an array in its field"),
+        ({"input_ids": ["[1, 2]"]}, "in its field 'input_ids'. Save that as a list"),
+        ({"input_ids": ["1 2"]}, "in its field 'input_ids'. Save that as a list"),
+        ({"labels": ["[-100, 2]"]}, "in its field 'labels'. Save that as a list"),
+        ({"attention_mask": ["10"]}, "in its field 'attention_mask'. Save that as a list"),
         ({"labels": [[2, -100]]}, "Don't shift"),
         ({"labels": [[1]]}, "2 tokens, but 1 values"),
         ({"attention_mask": [[1, 2]]}, "other values than 0 and 1"),

@@ -13,7 +13,10 @@ DISK = DIFFERENCES + 3 * STATE
 
 
 class User(SimpleNamespace):
-    on_disk = held_on_disk = 0
+    on_disk = held_on_disk = is_starved = 0
+
+    def leave_the_disk(self):
+        self.limit = 0
 
     def limit_disk(self, nbytes, sure=None):
         self.limit, self.sure = nbytes, sure
@@ -61,3 +64,11 @@ def test_differences_beyond_their_usual_share_take_it_from_the_frames():
         host.differences.on_disk = differences
         host.loop.run(1.5 * LOOK_SECONDS)
         assert host.frames.limit == host.frames.sure == DISK - differences
+
+
+def test_frames_leave_the_disk_for_as_long_as_a_state_is_starved():
+    host = Host(Ownership("other", Serial()))
+    for is_starved, limit in (True, 0), (False, host.frames.limit):
+        host.states.is_starved = is_starved
+        host.loop.run(1.5 * LOOK_SECONDS)
+        assert host.frames.limit == limit

@@ -32,6 +32,7 @@ class Scene:
     def __init__(self, frames_in_memory=100, disk_bytes=0, disk_seconds=0.0):
         self.loop, self.requests = FakeLoop(), FakeRequests()
         disk, spool = FakeThreads(self.loop, disk_seconds), Spool(0, disk_bytes)
+        self.spool = spool
         memory = frames_in_memory * SIZE
         self.outbox = Outbox(self.loop, self.requests, memory, spool, disk, lambda: None)
         self.owners = [Ownership("a", Serial(1, 1)), Ownership("b", Serial(1, 2))]
@@ -207,6 +208,22 @@ def test_frames_that_an_owner_has_make_way_on_the_disk_for_new_shards():
     scene.move(0, "c")
     scene.outbox.release(waiting, 1)
     assert sorted(scene.answer()) == [("c", 0), ("c", 6), ("c", 7)]
+
+
+def test_frames_that_a_silent_heir_has_asked_for_leave_the_disk_to_a_starved_state():
+    scene = Scene(frames_in_memory=0, disk_bytes=8 * SIZE)
+    parcels = [scene.leaf(leaf) for leaf in range(3)]
+    scene.answer()
+    scene.move(0, "c")
+    (offer,) = scene.requests.take()
+    offer.then(Lacking(offer.request.terms), b"")
+    waiting = scene.leaf(3, shards=(1,))
+    scene.outbox.limit_disk(0, 0)
+    assert scene.spool.on_disk == 4 * SIZE
+    scene.outbox.leave_the_disk()
+    assert scene.spool.on_disk == SIZE
+    assert scene.answer() == [("b", 3)]
+    assert all(parcel.is_lost for parcel in parcels) and not waiting.is_lost
 
 
 def test_an_owner_hears_of_each_frame_that_a_hung_disk_costs_and_so_does_its_heir():

@@ -108,6 +108,32 @@ def test_a_state_that_changed_on_its_way_to_an_heir_is_rebuilt(tmp_path, monkeyp
         assert store.read
 
 
+def test_an_heir_takes_frames_while_its_state_is_on_the_way(tmp_path, monkeypatch):
+    """Otherwise a leaver that is killed before its last state is out loses all its leaves."""
+
+    def held_back(*arguments, real=acquire.piece_of):
+        let_go.wait()
+        return real(*arguments)
+
+    def has_the_total(held):
+        return held.awaits and any(x.is_whole for id, x in held._totals.items() if id.step == 3)
+
+    let_go = threading.Event()
+    monkeypatch.setattr(acquire, "piece_of", held_back)
+    with Fleet(recorded(), tmp_path) as fleet:
+        fleet.stop_at(2)
+        number, leaver = matrix().number, fleet.owner_of(matrix().number)
+        leaver.leaves_at = fleet.now
+        fleet.loop.run(
+            lambda: all(x.table.roster.owners[number].donor for x in fleet.hosts.values())
+        )
+        fleet.table.until = 3
+        fleet.loop.run(lambda: has_the_total(fleet.held(number)))
+        fleet.kill(leaver.name)
+        let_go.set()
+        fleet.go_on()
+
+
 def test_an_heir_that_misses_the_committed_hash_says_so(tmp_path, monkeypatch):
     def wrong(spec, info, decision, arrays, *rest, real=update.optimizer.update):
         real(spec, info, decision, arrays, *rest)

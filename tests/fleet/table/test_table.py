@@ -8,8 +8,9 @@ from msgspec.structs import replace
 from samebits.errors import Diverged
 from samebits.fleet import messages as m
 from samebits.fleet.table.owners import UNEVEN
+from samebits.fleet.table.paces import Paces
 from samebits.fleet.table.steps import UnvouchedState
-from tests.fleet.table import toy_hosts
+from tests.fleet.table import simulation, toy_hosts
 from tests.fleet.table.simulation import LEAF_SECONDS, LEAVES, PATIENCE, WATCHDOG, World, storm
 
 
@@ -254,6 +255,22 @@ def test_spooled_leaves_get_no_backups_during_a_long_rebuild(monkeypatch):
     assert repeated_leaves(world) <= held
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("hosts", [3, 4])
+def test_leaves_that_queue_at_one_owners_link_get_hardly_any_backups(hosts, monkeypatch):
+    monkeypatch.setattr(simulation, "LEAVES", 48)
+    world = World(hosts, delay=0)
+    world.run_to(2)
+    world.passes.clear()
+    a_leaf = 2 * LEAF_SECONDS / hosts  # so the link takes twice as long as the passes
+    world.hosts["h3"].frame_seconds = a_leaf / owners(world).count("h3")
+    began = world.now
+    world.run_to(4, limit=1000)
+    assert not world.dropped
+    assert world.now - began < 1.15 * 2 * 48 * a_leaf
+    assert repeated_leaves(world) <= 2 * hosts
+
+
 def test_slow_updates_on_all_hosts_drop_none():
     world = running()
     for host in world.hosts.values():
@@ -310,3 +327,21 @@ def test_a_backup_with_another_result_than_the_first_stops_the_step():
     step = world.step
     world.run(60)
     assert "different results for leaf" in str(world.table.failure) and world.step == step
+
+
+def test_an_owner_that_is_a_little_faster_than_usual_is_no_likelier_heir(monkeypatch):
+    def heirs(faster):
+        def on_committed(paces, _, real=Paces.on_committed):
+            real(paces, 0)
+            paces.of = dict.fromkeys(faster, 1.001)
+
+        with monkeypatch.context() as patch:
+            patch.setattr(Paces, "on_committed", on_committed)
+            world = running()
+            world.kill(lost := max({*owners(world)} - {world.leader}))
+            while lost in owners(world):
+                world.run(simulation.TICK)
+            return owners(world)
+
+    usual = heirs([])
+    assert all(heirs([name]) == usual for name in set(usual))

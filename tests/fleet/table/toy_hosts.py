@@ -63,6 +63,7 @@ class ToyHost:
         self.blocked_since = {}
         self.leaves_at, self.wakes_at = math.inf, 0.0
         self.update_seconds, self.is_stuck = UPDATE_SECONDS, False
+        self.frame_seconds, self.arrivals = 0.0, {}  # Its link takes frames in turn.
         self.reports = self.moves = 0
         self._first_said = {}
         self._has_weights_at = world.now + 3
@@ -194,9 +195,17 @@ class ToyHost:
                 elif (x := peer.owned.get(shard)) and x.tenure == owner.tenure and id in peer.open:
                     if x.step is None and not REBUILDS_TAKE_FRAMES:
                         continue
+                    if peer.frame_seconds and not peer.has_got((self.name, id, leaf, shard)):
+                        continue
                     self._add(id, self.parcels[id, leaf], x.totals.setdefault(id, set()))
                     got[shard] = owner.tenure
         self.blocked_since = {x: self.blocked_since.get(x, world.now) for x in sorted(blocked)}
+
+    def has_got(self, frame):
+        if frame not in self.arrivals:
+            last = next(reversed(self.arrivals.values()), 0.0)
+            self.arrivals[frame] = max(last, self.world.now) + self.frame_seconds
+        return self.arrivals[frame] <= self.world.now
 
     def _add(self, id, leaves, total):
         if total.isdisjoint(leaves):

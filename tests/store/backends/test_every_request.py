@@ -117,6 +117,17 @@ def test_files_with_a_content_type_cost_one_listing_between_them(s3):  # noqa: F
     assert len(s3.requests) == 4
 
 
+def test_a_jobs_files_with_a_content_type_are_not_remembered_for_good(s3, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("samebits.store.backends.bucket.MOST_VOUCHED", 10)
+    filled(s3)
+    store, s3.kind = open_store("s3://runs/a"), "application/json"
+    assert store.read("web/0") == b"zero"
+    for step in range(30):
+        s3.put(f"a/checkpoints/{step}/file", b"sums")
+        assert store.read(f"checkpoints/{step}/file") == b"sums"
+    assert "web/1" in store.backend._vouched and len(store.backend._vouched) < 15
+
+
 def use_everything(server):
     filled(server)
     probe(store := open_store("s3://runs/a", patience=0))

@@ -10,9 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import chain, count
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from blake3 import blake3
 
 from samebits.data.formats import find_anywhere
 from samebits.errors import Damaged, Refused, Unavailable
@@ -123,6 +125,14 @@ def test_a_claim_that_the_store_forgets_before_it_is_settled_is_made_again(tmp_p
     store = Store(str(tmp_path), backend=Forgetful(tmp_path))
     assert store.claim("entry", b"saved") == b"saved"
     assert store.backend.failed and store.read("entry") == b"saved"
+
+
+@pytest.mark.parametrize(("stored", "reads"), [(b"{}", 1), (b"<html>", 2)])
+def test_a_file_that_has_the_hash_in_its_name_is_read_once(tmp_path, monkeypatch, stored, reads):
+    store, name = open_store(tmp_path), f"specs/{blake3(b'{}').hexdigest()}.json"
+    store.create(name, [stored])
+    monkeypatch.setattr(store.backend, "read", read := Mock(wraps=store.backend.read))
+    assert store.read(name) == stored and read.call_count == reads
 
 
 def test_a_claim_in_a_bucket_is_followed_by_another_write(s3_url):

@@ -56,6 +56,7 @@ def check_and_resume(store):
 
 
 @pytest.mark.slow
+@pytest.mark.starts_first
 @pytest.mark.parametrize(("fault", "code"), [("kill", -signal.SIGKILL), ("full", 75)])
 def test_a_resume_gets_the_old_checkpoint_or_the_new_one_whole(tmp_path, fault, code):
     Writer(open_store(tmp_path / "base")).save(10, 20)
@@ -76,6 +77,7 @@ def test_a_resume_gets_the_old_checkpoint_or_the_new_one_whole(tmp_path, fault, 
 
 
 @pytest.mark.slow
+@pytest.mark.starts_first
 @pytest.mark.parametrize("applied", [False, True])
 def test_an_outage_at_any_request_of_a_save_on_s3(s3_url, applied):
     resumed = []

@@ -4,9 +4,12 @@ import msgspec
 import pytest
 
 import samebits
+from samebits.cluster.protocol.wrong_hosts import _void
+from samebits.store import open_store
 from samebits.store.hashed import encode_hashed
 from samebits.store.log.records import Record, entry_name
 from samebits.store.log.run_log import RunLog
+from samebits.trust.faults import Finding, Suspect
 from tests import jobs
 from tests.store.writer import Writer
 
@@ -106,3 +109,21 @@ def test_prune_refuses_what_the_run_needs_or_lacks_and_deletes_nothing(local):
     assert len(local.list("checkpoints")) == 3
     assert jobs.samebits("prune", local.url, 1, 2).stdout == "Deleted 2 checkpoints.\n"
     assert local.list("checkpoints") == ["step-000000003-gen-000001"]
+
+
+OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("step", [7, pytest.param(8, marks=OPEN_BUG)])
+def test_a_void_sets_aside_no_failed_save_beside_a_kept_one(tmp_path, step):
+    """A void names a checkpoint by its step and generation, which an increment's twin shares."""
+    job, store = jobs.small_job(train__steps=30), open_store(tmp_path)
+    samebits.train_reference(job, store.url, until=8)
+    failed = f"checkpoints/step-{step:09}-gen-000001-sums"
+    store.create(f"{failed}/rank-00000-000.shard", [b"half"])
+    log = RunLog(store)
+    void = _void(Finding(1, 8, (Suspect("a-0", "a", True),), "It erred."), 0, False, log.state)
+    assert void.fault.set_aside == ((8, 1),) and log.append(void)
+    samebits.train_reference(job, store.url, until=12)
+    assert not store.files(failed)

@@ -35,6 +35,18 @@ def test_readers_on_that_machine_refuse_the_run_and_its_forks(run, tmp_path):
     assert len(RunLog.open(run).state.checks.faults) == 1
 
 
+def test_hosts_that_start_together_log_it_once(run, monkeypatch):
+    def lose_the_race(log, entry, real=RunLog.append):
+        monkeypatch.setattr(RunLog, "append", real)
+        train(run, "c", 8)
+        return real(log, entry)
+
+    keep_a_finding(run)
+    monkeypatch.setattr(RunLog, "append", lose_the_race)
+    train(run, "b", 8)
+    assert len(RunLog.open(run).state.checks.faults) == 1
+
+
 def test_it_counts_for_a_copy_and_then_still_for_the_original(run, tmp_path):
     keep_a_finding(run)
     for each in shutil.copytree(run, tmp_path / "copy"), run:

@@ -5,10 +5,10 @@ import shutil
 import pytest
 
 import samebits
-from samebits.audit.step_history import step_record
 from samebits.errors import Refused
 from samebits.store.log.entries import Rewound, Steps
 from samebits.store.log.run_log import RunLog
+from samebits.store.log.step_search import step_record
 from tests.jobs import small_job
 from tests.store.restores.test_restores import (  # noqa: F401
     backup_at,

@@ -7,7 +7,6 @@ from contextlib import suppress
 import pytest
 
 import samebits
-from samebits.audit.step_history import step_record
 from samebits.reference.trainer import Reference
 from samebits.store import open_store
 from samebits.store.backends.directory import Directory
@@ -17,6 +16,7 @@ from samebits.store.log.entries import Generation, Rewound, Steps
 from samebits.store.log.parts import Host
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
+from samebits.store.log.step_search import step_record
 from samebits.store.restores.agreement import require_consistent
 from samebits.trust.faults import Fault, Suspect
 from samebits.trust.unproven import unproven_steps

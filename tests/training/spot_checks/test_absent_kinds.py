@@ -43,9 +43,9 @@ class Run:
         def work(host, rank, memory, process):
             worker = Worker(job, layout, memory, process, ALWAYS, turns)
             if self.checkpoint:
-                worker.load(store, read_manifest(store, self.checkpoint))
+                worker.state.load(store, read_manifest(store, self.checkpoint))
             else:
-                worker.initialize()
+                worker.state.initialize()
             result = take_steps(worker, range(self.step + 1, until + 1))
             blocks = sorted((block.id, arrays) for block, arrays in worker.optimizer.blocks())
             shards = write_shards(store, until, 1, rank, blocks)

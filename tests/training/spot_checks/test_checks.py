@@ -35,7 +35,7 @@ def rounds_with(layout, faults, optimizer=None, errs=lambda step: True, machines
         for phase, *how in faults.get(rank, ()):
             bad_core.plant(phase, errs, *how)
         worker, rounds = Worker(job, layout, memory, process, ALWAYS, None, machines), []
-        worker.initialize()
+        worker.state.initialize()
         for step in range(1, 2 * STEPS):
             if checked := worker.step(step).spot_checks:
                 rounds.append(checked)
@@ -101,7 +101,7 @@ def rounds_with_rare_rows(errs, steps):
         if rank == 2:
             bad_core.plant("backward", errs, ["attention_backward"])
         worker, rounds = Worker(job, layout, memory, process, ALWAYS), []
-        worker.initialize()
+        worker.state.initialize()
         worker.compute._rebalancing.balancer = None
         for step in range(1, steps + 1):
             own = [[Span(0, 2)], [], []]

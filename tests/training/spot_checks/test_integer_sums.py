@@ -38,7 +38,7 @@ def test_its_host_is_named_and_none_of_its_wrong_steps_is_cleared(name):
         worker, step = Worker(job, layout, memory, process, ALWAYS), 0
         if host == 1:
             plant(name, lambda: step >= FIRST_WRONG)
-        worker.initialize()
+        worker.state.initialize()
         checked = None
         while step < 200 and not (checked and checked.difference):
             checked = worker.step(step := step + 1).spot_checks or checked

@@ -215,8 +215,11 @@ class ForkServer:
         self._rotation = CpuRotation(loop, groups, layout.threads[start.host])
 
     def _start_fleet(self, message: Start, job: Job) -> None:
-        """What lockstep's generations left is of no use to it, and it needs the memory."""
+        """What lockstep's generations left is of no use to it, and it needs the memory and disk."""
         plan = message.action.plan
+        for slot in self._held:
+            if slot.nbytes and not slot.answers(self._disk_wait, empty=True):
+                break
         self._kept = KeptMemory()
         gc.collect()
         self._activity = ActivityCounters(plan.generation)

@@ -17,14 +17,13 @@ from samebits.cluster.host.backlog import Backlog
 from samebits.cluster.host.notices import Notices
 from samebits.cluster.host.process import Broken, run_agent
 from samebits.cluster.host.secret import read_secret_file
-from samebits.cluster.protocol.colocation import host_shapes
 from samebits.cluster.protocol.messages import Committed, Failure, Notice, Outcome, Voided
 from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.config import Settings
 from samebits.data.in_script import RowServer
 from samebits.errors import Refused, SamebitsError, Unavailable
-from samebits.fleet.choice import ON_THE_FLEETS_STEP, known_why_not
+from samebits.fleet.choice import ON_THE_FLEETS_STEP
 from samebits.job import Job
 from samebits.layout.layout import Layout
 from samebits.store import Store, open_store
@@ -217,15 +216,7 @@ def _run_agents(
         loop = stack.enter_context(closing(Loop()))
         on_loop(loop)
         timeout = launch.settings.cluster.timeout
-        why = partial(_why_no_fleet, launch)
-        return _Launcher(loop, agents, on_event, timeout, repeats_notices, why).run(on_signal)
-
-
-def _why_no_fleet(launch: Launch, plan: GenerationPlan) -> str:
-    if plan.fleet or len(plan.hosts) == 1:
-        return ""
-    why = known_why_not(launch.job, launch.settings, host_shapes(plan.hosts), bool(plan.checkpoint))
-    return why or "of a recheck, an amendment, a dataset's fingerprint or the other hosts"
+        return _Launcher(loop, agents, on_event, timeout, repeats_notices).run(on_signal)
 
 
 class _Launcher:
@@ -238,11 +229,10 @@ class _Launcher:
         on_event: Callable[[Event], None],
         timeout: float,
         repeats_notices: bool = False,
-        why_no_fleet: Callable[[GenerationPlan], str] = lambda _: "",
     ) -> None:
         self._loop, self._agents, self._timeout = loop, agents, timeout
         self._guard = Guard(on_event, partial(processes.ask_to_stop, agents))
-        self._news = News(self._guard, repeats_notices, why_no_fleet)
+        self._news = News(self._guard, repeats_notices)
         self._results: dict[Child, Outcome | Failure] = {}
         self._backlog = Backlog(self._take, self._news.skips_steps, partial(loop.later, timeout))
         self._over = self._terminated = False
@@ -324,10 +314,8 @@ class News:
         self,
         on_event: Callable[[Event], None],
         repeats_notices: bool = False,
-        why_no_fleet: Callable[[GenerationPlan], str] = lambda _: "",
     ) -> None:
         self.step = self.saved = 0
-        self._why_no_fleet = why_no_fleet
         self._repeats_notices = repeats_notices
         self._on_event = on_event
         self._generation = 0
@@ -344,7 +332,7 @@ class News:
                 hosts = tuple(peer.name for peer in news.hosts)
                 layout = msgspec.convert(news.layout, Layout).describe()
                 layout += ON_THE_FLEETS_STEP * bool(news.fleet)
-                why = self._why_no_fleet(news)
+                why = news.why_no_fleet
                 self._on_event(
                     Started(news.generation, news.step, news.until, layout, news.cause, hosts, why)
                 )

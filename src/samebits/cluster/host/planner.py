@@ -77,12 +77,13 @@ class Planner:
         layout = place(self._job, spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
         return msgspec.to_builtins(layout), layout.ranks
 
-    def serves(self, hosts: Sequence[Peer], has_checkpoint: bool) -> bool:
-        if not self.spec().graph.integer_sums:  # This spares most jobs a wait for amended data.
-            return False
+    def why_not(self, hosts: Sequence[Peer], has_checkpoint: bool) -> str | None:
+        given = self._settings(), host_shapes(hosts), has_checkpoint
+        if obstacles := list(choice.obstacles_of(self.spec(), *given)):
+            return ", and ".join(obstacles)  # This spares most jobs a wait for amended data.
         if isinstance(job := self._amended_job(), Failure):
-            return False
-        return choice.serves(job, self._settings(), host_shapes(hosts), has_checkpoint)
+            return "its leader can't read the amended data"
+        return choice.why_not(job, *given)
 
     def held_out_rows(self) -> dict[str, int]:
         if isinstance(job := self._amended_job(), Failure):

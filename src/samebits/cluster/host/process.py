@@ -8,6 +8,7 @@ import signal
 import socket
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -45,7 +46,7 @@ from samebits.graph.blocks import blocks_of
 from samebits.job.amended import Change, held_out_record, needs_change
 from samebits.store import Store, probe
 from samebits.store.evidence.findings import FindingFile
-from samebits.store.log.entries import Amended
+from samebits.store.log.entries import Amended, RunState
 from samebits.store.log.run_log import RunLog
 from samebits.system import machine, pages, processes
 from samebits.system.loop import Loop
@@ -147,20 +148,32 @@ class Host:
         self._in_background(partial(notices.look, warn), take)
 
     def _open_store(self) -> tuple[bytes, KeyPair]:
-        store = self._launch.store
-        if self._index == 0:  # no generation starts without this host
-            probe(store)
-        if self._launch.joining:
-            self._require_amended_data()
-        secret = agree_on_secret(store, self._launch.secret)
-        self._foreign_keys = writers.drop_foreign_keys(store)
-        return secret, writers.enrol(store)
+        """The probe's requests take long, so a live run's joiner enrols meanwhile."""
+        store, is_first = self._launch.store, self._index == 0  # No generation starts without it.
+        with ThreadPoolExecutor(1) as pool:
+            probed = pool.submit(lambda: probe(store) if is_first else None)
+            try:
+                if state := self._live_state():
+                    self._require_amended_data(state)
+                else:
+                    probed.result()
+                secret = agree_on_secret(store, self._launch.secret)
+                self._foreign_keys = writers.drop_foreign_keys(store)
+                return secret, writers.enrol(store)
+            finally:
+                probed.result()
 
-    def _require_amended_data(self) -> None:
-        """A host that lacks it is refused now, before a running job has stopped for it."""
+    def _live_state(self) -> RunState | None:
         with suppress(Damaged, Unavailable):  # The protocol meets those too, and knows what to do.
-            state = RunLog(self._launch.store.with_patience(0)).state
-            if state.live and (amendments := state.amendments_through(state.saved)):
+            if self._launch.joining:
+                state = RunLog(self._launch.store.with_patience(0)).state
+                return state if state.live else None
+        return None
+
+    def _require_amended_data(self, state: RunState) -> None:
+        """A host that lacks it is refused now, before a running job has stopped for it."""
+        with suppress(Damaged, Unavailable):
+            if amendments := state.amendments_through(state.saved):
                 change = self._planner.open_amended(amendments)
                 if isinstance(change, m.Failure):
                     raise change.error()
@@ -180,6 +193,7 @@ class Host:
         self._tick()
         self._watch_memory(launch.memory)
         self._watch_script()
+        self._loop.later(writers.SWEEP_SECONDS, self._keep_sweeping_keys)
 
     def _watch_script(self) -> None:
         if isinstance(served := self._launch.job.feeder, Served):
@@ -269,11 +283,17 @@ class Host:
                 )
 
     def _note_keys(self, plan: GenerationPlan) -> None:
-        """Only the leader hears from every living host, and so knows whose keys are lost."""
         self._gate.trust(host.key for host in plan.hosts)
         self._gate.foreign.clear()  # This copy is now a run of its own.
-        if plan.generation % writers.SWEEP_EVERY:
-            return
+        if plan.generation % writers.SWEEP_EVERY == 0:
+            self._sweep_keys()
+
+    def _keep_sweeping_keys(self) -> None:
+        self._sweep_keys()
+        self._loop.later(writers.SWEEP_SECONDS, self._keep_sweeping_keys)
+
+    def _sweep_keys(self) -> None:
+        """Only the leader hears from every living host, and so knows whose keys are lost."""
         keys = {self._pair.public, *self._gate.take_heard()}
         if self._agent and self._agent.is_leader:
             processes.in_background(partial(self._lost_keys.sweep, keys), self._loop.throw)

@@ -125,7 +125,7 @@ class Rank:
             worker = Worker(
                 context.job, context.layout, context.memory, process, *checks, self._make_rows
             )
-            worker.held_up = context.activity.held_up
+            worker.state.held_up = context.activity.held_up
             owned = (block for block, _ in worker.optimizer.blocks())
             self._frozen = FrozenWeights(context.store, worker.job.spec, worker.job.weights, owned)
         loading, computing = None, self._begin_early(worker)
@@ -139,11 +139,11 @@ class Rank:
                 )
                 loading = msgspec.structs.replace(loading, computing=computing)
             except Damaged as error:
-                self._step = worker.loader.loaded
+                self._step = worker.state.loader.loaded
                 self._report(self._trouble(error, "damaged"))
                 return
         else:
-            worker.initialize()
+            worker.state.initialize()
         self._report(Ready(plan.generation, loading))
         tracer.after(plan.step)
         if plan.saves_at_once:
@@ -321,7 +321,7 @@ class Rank:
                 self._writer.join()
         self._last_saved = step
         twin = self._increments.thread if self._increments else None
-        write = partial(self._write, worker.snapshot(self._frozen), step, last, twin)
+        write = partial(self._write, worker.state.snapshot(self._frozen), step, last, twin)
         self._writer = processes.in_background(write, self._fail)
 
     def _write(

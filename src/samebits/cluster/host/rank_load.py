@@ -31,15 +31,16 @@ def load_state(
     frozen.follow(manifest, rank, context.layout.size)
     exchange = ShardExchange(worker, owners, holding, context.began, frozen.read_shard)
     left = StateExchange(worker, context.memory, context.began)
-    rest = partial(worker.loader.read_chain, context.store, manifest, exchange.read, increments)
+    owned = worker.state
+    rest = partial(owned.loader.read_chain, context.store, manifest, exchange.read, increments)
     last = increments[-1] if increments else checkpoint
     with span("kept state"):
         is_filled = bool(context.plan.chain) and left.read(
             last.step, bool(increments), rest, bool(context.plan.donors)
         )
-    if not (is_filled and worker.start_if_state_is(last)):
+    if not (is_filled and owned.start_if_state_is(last)):
         left.own = left.peers = Source()
-        worker.load(context.store, manifest, exchange.read, increments)
+        owned.load(context.store, manifest, exchange.read, increments)
     if first:
         holding.after_load()
         context.memory.left.release_all()
@@ -47,4 +48,4 @@ def load_state(
         shared.will_use(state.spaces[rank])
     checked = time.perf_counter() - context.began
     sources = exchange.own + left.own, exchange.peers + left.peers, exchange.store
-    return Loading(set_up, decoded, *sources, checked, *worker.kept_weights.bytes_kept_and_sent())
+    return Loading(set_up, decoded, *sources, checked, *owned.kept_weights.bytes_kept_and_sent())

@@ -17,6 +17,7 @@ KEYS = "cluster/keys"
 HOME = "cluster/home"  # the secret's stamp in this copy of the run, and the keys that came with it
 LOOKS = 3  # One miss could be a passing fault of the store.
 SWEEP_EVERY = 16  # generations
+SWEEP_SECONDS = 3600.0  # and so often, since a fleet's generation outlasts its hosts
 _UNSTAMPED = b"\n"
 
 

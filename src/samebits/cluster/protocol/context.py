@@ -81,8 +81,8 @@ class Resize(Struct, frozen=True):
 class FleetPlanner(Protocol):
     """What a leader asks about the fleet's step. Any answer may take seconds."""
 
-    def serves(self, hosts: Sequence[Peer], has_checkpoint: bool) -> bool:
-        """Whether the job is to take that step on these hosts."""
+    def why_not(self, hosts: Sequence[Peer], has_checkpoint: bool) -> str | None:
+        """What keeps the job from that step on these hosts, if anything does."""
 
     def spec(self) -> Spec:
         """The job's, with the amendments that the generation has."""

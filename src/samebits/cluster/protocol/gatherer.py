@@ -31,7 +31,7 @@ from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.setbacks import failure_after, needs_early_saves, setbacks_after
 from samebits.cluster.protocol.terms import amended_settings
-from samebits.errors import Diverged
+from samebits.errors import Diverged, Refused
 from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.times import Times
@@ -218,7 +218,11 @@ class Gatherer:
         def place() -> Placement | m.Failure | None:
             if not donors:
                 return choice()
-            return None if recheck else with_donors(setup, state, choice(), offered, donors)
+            if recheck:
+                return None
+            if isinstance(placed := choice(), m.Failure) and placed.exit_code == Refused.exit_code:
+                return placed  # The donors then wait for more hosts too, until their deadline.
+            return with_donors(setup, state, placed, offered, donors)
 
         self._log.ask(requests.ChooseLayout(place), partial(self._start, pongs, resizing, recheck))
 
@@ -302,7 +306,8 @@ class Gatherer:
                 # Hosts that each gave way at once would never hold the lease long enough to meet.
                 context = self._context
                 self.start_at = context.now + context.beat
-                if context.now - self._membership.last_arrival >= context.timeout:
+                is_quiet = context.now - self._membership.last_arrival >= context.timeout
+                if is_quiet and not self.donors:  # The next leader would dismiss those.
                     self.give_way(len(pongs))
             else:
                 self._ending.fail(placed)

@@ -1,6 +1,6 @@
 """The leader's view of the hosts: who is here, who has fallen silent, and who is known dead."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, KeysView
 from dataclasses import dataclass
 
 from samebits.cluster.protocol import messages as m
@@ -49,6 +49,11 @@ class Membership:
         self._ping = m.Ping(context.pings, context.setup.spec_hash, *HALT)
         self._ping_at = 0.0
         self._roll_call = 0
+
+    @property
+    def remembered(self) -> KeysView[str]:
+        """The members, and the hosts that have gone but are not forgotten yet."""
+        return self._first_names.keys()
 
     def expect(self, hosts: Iterable[tuple[str, str]]) -> None:
         for name, address in hosts:

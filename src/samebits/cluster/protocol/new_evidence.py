@@ -4,34 +4,17 @@ from collections.abc import Iterable
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.rulings import with_parties
-from samebits.compat.old_rechecks import ended_by_a_self_test
 from samebits.data.arrays import ONLY_SAMPLED
 from samebits.results.non_finite import names_bad_data
 from samebits.store.log.entries import Redone, RunState, Unproven
 from samebits.trust.evidence import all_stored
 from samebits.trust.faults import Gap
-from samebits.trust.rechecks import (
-    Dispute,
-    EarlierTry,
-    Suspicion,
-    rebuilt,
-)
+from samebits.trust.rechecks import Dispute, EarlierTry, Suspicion, rebuilt
 from samebits.trust.spans import without
 from samebits.trust.suspicions import not_rechecked, with_suspicions
-from samebits.trust.unproven import (
-    disputed_step,
-    unproven_gaps,
-)
+from samebits.trust.unproven import disputed_step, unproven_gaps
 
 STEPS_BEFORE_A_CHANGED_ROW = 100  # that are rechecked. A wrong one sends the search further back.
-
-
-def evidence_in_the_ending(state: RunState) -> Unproven | None:
-    """The entry for evidence that an old release put only in an ending, which a start drops."""
-    is_in_the_ending = state.ended and (disputed_step(state) or ended_by_a_self_test(state))
-    if state.rechecks.suspicions is None and is_in_the_ending:
-        return Unproven(all_stored(state).rechecks)
-    return None
 
 
 def not_finite_try(

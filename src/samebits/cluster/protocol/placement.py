@@ -40,6 +40,7 @@ class Placement(NamedTuple):
     ranks: tuple[int, ...]
     sitting_out: tuple[str, ...] = ()
     fleet: "Fleet | None" = None
+    why_no_fleet: str = ""
 
 
 class Fleet(NamedTuple):
@@ -68,14 +69,14 @@ def choose(
         if any(set(hosts) < whole for whole in undivided):
             continue
         try:
-            if fleet := _as_a_fleet(setup, state, hosts, checkpoint):
+            if isinstance(fleet := _as_a_fleet(setup, state, hosts, checkpoint), Placement):
                 return fleet
             resize = resize_of(state.current, hosts) if resizing else None
             placed = Placement(hosts, *setup.place(hosts, resize))
             if resize and _lacks_a_third_judge(placed, state):
                 placed = _on_every_host(setup, placed)
             _require_judges(placed, state)
-            return _seated(placed, resize)
+            return _seated(placed, resize)._replace(why_no_fleet=fleet)
         except (Refused, Diverged) as error:
             failures[len(hosts)] = m.Failure.of(error)
             if not isinstance(error, NoMemory):
@@ -86,16 +87,19 @@ def choose(
 
 def _as_a_fleet(
     setup: Setup, state: RunState, hosts: Sequence[Peer], checkpoint: Checkpoint | None
-) -> Placement | None:
-    """On those hosts that have the memory, if the job is to take the fleet's step."""
-    planner, has_chain = setup.fleet_planner, not checkpoint or chain_of(state, checkpoint)
-    if not (planner and has_chain and planner.serves(hosts, checkpoint is not None)):
-        return None
+) -> Placement | str:
+    """On those hosts that have the memory, or why the job isn't to take the fleet's step."""
+    if not (planner := setup.fleet_planner):
+        return ""
+    if why := planner.why_not(hosts, checkpoint is not None):
+        return why
+    if checkpoint and not chain_of(state, checkpoint):
+        return "the log doesn't list all parts of its checkpoint"
     shaped = {
         host: shape for host, shape in zip(hosts, planner.shapes(hosts), strict=True) if shape
     }
     if len(shaped) < setup.settings.cluster.min_hosts:
-        return None
+        return "fewer hosts than cluster.min_hosts have the memory for the whole model"
     shapes = tuple(shaped.values())
     ranks = tuple(shape.ranks for shape in shapes)
     fleet = Fleet(planner.spec(), planner.held_out_rows(), shapes)
@@ -244,7 +248,7 @@ def next_generation(
 
     The `miscomputed` hostnames got a known answer wrong as the last generation started.
     """
-    hosts, layout, ranks, sitting_out, fleet = placed
+    hosts, layout, ranks, sitting_out, fleet, why_no_fleet = placed
     settings = setup.settings
     number = state.generation + skipped + 1
     step = checkpoint.step if checkpoint else 0
@@ -274,6 +278,7 @@ def next_generation(
         sitting_out=sitting_out,
         spot_checks=not sitting_out or len(machines_in(workers)) >= JUDGES,
         digest_only=setup.digest_only,
+        why_no_fleet=why_no_fleet if len(hosts) > 1 else "",
     )
     checked = plan.workers if settings.cluster.spot_checks else []
     named = tuple(logged_host(host, host.name in checked) for host in hosts)

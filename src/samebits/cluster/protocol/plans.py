@@ -68,6 +68,7 @@ class GenerationPlan(Struct, frozen=True):
     fleet: int = 0
     shape: Shape | None = None
     digest_only: int = 0  # the last step of a replay, which is logged but never saved
+    why_no_fleet: str = ""  # as in `Started`
 
     @property
     def step(self) -> int:

@@ -27,6 +27,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.cluster.protocol.tracker import History, Tracker
+from samebits.compat.old_endings import evidence_in_the_ending
 from samebits.errors import Diverged, NonFinite, Refused
 from samebits.fleet.table.steps import DifferentSums
 from samebits.store.checkpoints.spares import Spares
@@ -96,7 +97,7 @@ class Referee:
             self._halt()
             self._act_on(rulings.Ruling(missed))
         elif (
-            entry := new_evidence.evidence_in_the_ending(state)
+            entry := evidence_in_the_ending(state)
             or self._not_finite_try(tracker)
             or self._changed_rows(tracker)
         ):

@@ -34,6 +34,11 @@ class Stalls:
         if seconds < self._context.late:
             self._add(self._quick_steps, seconds)
 
+    def forget_old_hosts(self) -> None:
+        for by_host in self._seen, self._of_member, self._of_leader:
+            for name in by_host.keys() - self._membership.remembered:
+                del by_host[name]
+
     def flapping(self) -> list[str]:
         context = self._context
         if context.now < self._look_at:

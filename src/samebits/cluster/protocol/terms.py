@@ -8,6 +8,7 @@ from blake3 import blake3
 
 from samebits import config
 from samebits.cluster.protocol.messages import Envelope, Terms
+from samebits.compat.old_settings import predates_settings
 from samebits.config import Settings
 from samebits.store.log.entries import RunState
 from samebits.store.log.parts import Checkpoint
@@ -76,9 +77,7 @@ def unamended_values(state: RunState, given: Mapping[str, Any]) -> dict[str, Any
     That one must not outlast its amendment, or score earlier steps that are redone.
     """
     current = state.current
-    if not state.amendments or current is None:
-        return {}
-    if current.versions.get("samebits") in ("0.1.0", "0.2.0"):  # They recorded no settings.
+    if not state.amendments or current is None or predates_settings(current):
         return {}
     defaults = flatten(Settings())
     last = defaults | current.settings

@@ -31,8 +31,11 @@ def rows(
         for name in needed:
             if name not in names:
                 raise no_field(str(path), name, names)
-        held = getattr(schema.types[names.index(needed[0])], "value_type", None)
+        main = schema.field(names.index(needed[0]))
+        held = getattr(main.type, "value_type", None)
         beside = BESIDE_TOKENS if held and arrow.types.is_integer(held) else optional
+        if new and _is_json(main):  # Its values may be of any kind.
+            beside = (*BESIDE_TOKENS, *optional)
         return [name for name in names if name in (*needed, *beside)]
 
     batches: Iterator[Any]

@@ -18,7 +18,7 @@ from samebits.data.signatures import other_than_text
 from samebits.data.text import columns
 from samebits.data.text.json_records import Found, Lines, looks_like_json, records, text_in
 from samebits.data.text.messages import BESIDE, Chat, chat_in
-from samebits.data.text.token_lists import TokenList, tokens_in
+from samebits.data.text.token_lists import TokenList, require_unquoted, tokens_in
 from samebits.errors import Refused
 
 _HEAD = 1024  # bytes that show a file's format
@@ -67,6 +67,7 @@ class Undecoded(msgspec.Struct, gc=False):
     lines: Lines
     field: str | None
     prompt: str | None
+    new: bool
     bytes_read: int = 0
 
 
@@ -78,7 +79,7 @@ def decoded(parts: Iterable[Part]) -> Iterator[Passage | Refused]:
         if not isinstance(part, Undecoded):
             yield part
             continue
-        for found in decoded(_fields(part.lines.records(), part.field, part.prompt)):
+        for found in decoded(_fields(part.lines.records(), part.field, part.prompt, part.new)):
             if isinstance(found, Passage):
                 found.bytes_read = part.bytes_read
             yield found
@@ -128,7 +129,7 @@ def _passages(
     """The text of a file, with any byte order mark removed and line ends as line feeds."""
     if path.suffix.lower() in columns.SUFFIXES:
         needed = [field or "text", *filter(None, [prompt])]
-        yield from _fields(columns.rows(file, path, needed, BESIDE, new), field, prompt)
+        yield from _fields(columns.rows(file, path, needed, BESIDE, new), field, prompt, new)
         return
     if new and path.suffix.lower() in _COMPRESSED and not cast(io.BufferedReader, file).peek(1):
         raise Refused(f"{path} has no bytes, unlike any whole archive. Copy it again.")
@@ -137,7 +138,7 @@ def _passages(
             raise Refused(f"{path} is {what}.")
         if field or prompt or _suffix(path) in _JSON_LINES:
             text = io.TextIOWrapper(plain, "utf-8-sig", "surrogateescape")
-            yield from _fields(_undamaged(records(text, path)), field, prompt)
+            yield from _fields(_undamaged(records(text, path)), field, prompt, new)
             return
         try:
             text = io.TextIOWrapper(plain, "utf-8-sig")
@@ -212,11 +213,11 @@ def _cut(text: str, force: bool) -> int:
 
 
 def _fields(
-    found: Iterable[Found | Lines], field: str | None, prompt_field: str | None
+    found: Iterable[Found | Lines], field: str | None, prompt_field: str | None, new: bool
 ) -> Iterator[Part]:
     for each in found:
         if isinstance(each, Lines):
-            yield Undecoded(each, field, prompt_field)
+            yield Undecoded(each, field, prompt_field, new)
             continue
         where, record = each
         if isinstance(record, Refused):
@@ -227,6 +228,8 @@ def _fields(
                 if chat.messages or chat.context:
                     yield Passage(chat, where=where)
                 continue
+            if field and new:
+                require_unquoted(record, field, where)
             if field and (given := tokens_in(record, field, where)):
                 if prompt_field:
                     raise Refused(f"{where} has tokens, which take labels and no --prompt-field.")

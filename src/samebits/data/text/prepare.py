@@ -19,10 +19,17 @@ from numpy.lib import format as npy
 from numpy.typing import NDArray
 
 from samebits.data.bucket import File, length_of, opened
-from samebits.data.formats import PAIR_NOTE, Paths, documents_beside, find_anywhere, mask_beside
+from samebits.data.formats import (
+    PAIR_NOTE,
+    TOKENIZER_NOTE,
+    Paths,
+    documents_beside,
+    find_anywhere,
+    mask_beside,
+)
 from samebits.data.outputs import destination, whole_output
 from samebits.data.text.encoding import OtherKind, TokenPiece, joined, pieces
-from samebits.data.text.tokenizer import BYTES, Tokenizer, load_tokenizer
+from samebits.data.text.tokenizer import BYTES, Tokenizer, load_tokenizer, mark_of
 from samebits.errors import Refused
 from samebits.text import count
 
@@ -134,11 +141,12 @@ def prepare(
                 _require_unshared(main, path)
                 output.remove(require_free(path))
         types = np.min_scalar_type(encoder.vocab - 1), np.dtype(bool), np.dtype(bool)
-        hashed = blake3()
+        hashed, mark = blake3(), mark_of(encoder)
 
         def note(path: File) -> bytes:
-            """Says that the tokens have a mask, and which, wherever either is copied."""
-            return PAIR_NOTE % hashed.hexdigest(8).encode() if mask and path != firsts else b"\n"
+            """Says whose tokens these are, and which mask they have, wherever they are copied."""
+            pair = PAIR_NOTE % hashed.hexdigest(8).encode() if mask and path != firsts else b"\n"
+            return TOKENIZER_NOTE % mark + pair if mark and path == main else pair
 
         writers = [
             stack.enter_context(_npy_writer(output.open(path), dtype, seq, partial(note, path)))

@@ -1,5 +1,6 @@
 """Documents that are tokens already, with the fields that Hugging Face's tools put beside them."""
 
+import re
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -13,6 +14,7 @@ _TARGETS = ("completion_mask", "assistant_masks")
 # Tools disagree on whether the first is shifted. The others pack documents into one row.
 _UNREAD = ("loss_mask", "seq_lengths", "cu_seqlens")
 BESIDE_TOKENS = ("attention_mask", "labels", "position_ids", *_TARGETS, *_UNREAD)
+_NUMBERS = re.compile(r"[-\[\]\s,.\d]+")
 
 
 class TokenList(NamedTuple):
@@ -22,15 +24,36 @@ class TokenList(NamedTuple):
     targets: NDArray[np.bool_] | None
 
 
+def require_unquoted(record: Mapping[str, Any], field: str, where: str) -> None:
+    """A CSV file turns lists into text, and text in a field for tokens would be tokenized again."""
+    value = record.get(field)
+    if field.endswith(("ids", "tokens")) and isinstance(value, str) and _NUMBERS.fullmatch(value):
+        raise _no_list(where, field, value)
+
+
+def _no_list(where: str, name: str, value: object) -> Refused:
+    return Refused(f"{where} has {value!r:.40} in its field {name!r}. Save that as a list.")
+
+
+def _is_class(label: object) -> bool:
+    """Of a whole document, as a classifier's data has it."""
+    return not (isinstance(label, str) and _NUMBERS.fullmatch(label) and not label.isdigit())
+
+
 def tokens_in(record: Mapping[str, Any], field: str, where: str) -> TokenList | None:
     """The record's tokens without any padding, if its `field` is a list of numbers."""
     value = record.get(field)
     if not (isinstance(value, list) and any(type(each) in (int, float) for each in value[:8])):
         return None
     tokens = _integers(record, field, where, len(value))
-    beside = [
-        name for name in BESIDE_TOKENS if name != field and isinstance(record.get(name), list)
-    ]
+    beside = []
+    for name in BESIDE_TOKENS:
+        if name == field or (other := record.get(name)) is None:
+            continue
+        if isinstance(other, list):
+            beside.append(name)
+        elif name != "labels" or not _is_class(other):
+            raise _no_list(where, name, other)
     if unread := [name for name in _UNREAD if name in beside]:
         raise Refused(
             f"{where} has the field {unread[0]!r}, which samebits doesn't read. Give each document "

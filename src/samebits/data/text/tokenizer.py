@@ -9,6 +9,7 @@ from typing import Any, Literal, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from samebits.compat import vocabulary
@@ -32,6 +33,12 @@ _SETTINGS = (
     *("generation_config.json", "config.json"),
 )
 _USUAL_ENDS = ("<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>", "<EOS>", "[EOS]", "<|eos|>")
+# Files keep marks of these, so they never change. "Ġ" and "▁" are the two usual signs for a space.
+_MARKING = [
+    space + piece
+    for space in ("", "Ġ", "▁")
+    for piece in ("a", "e", ".", "0", "100", "in", "the", "tion", "world", "international")
+]
 _NO_CHATS = "The tokenizer bytes has no chat template. Name a chat model's with --tokenizer."
 
 
@@ -87,6 +94,17 @@ def load_tokenizer(
         return Bytes()
     path = find_tokenizer(source, revision)
     return PublishedTokenizer(path, settings_beside(path), rules, kept)
+
+
+def mark_of(tokenizer: Tokenizer) -> bytes | None:
+    """Tells vocabularies apart by their ids for common pieces. Added tokens don't change it."""
+    if isinstance(tokenizer, PublishedTokenizer):
+        id_of = tokenizer.backend.model.token_to_id
+        ids = list(map(id_of, _MARKING))
+        if set(ids) == {None} and all(id_of(f"<0x{byte:02X}>") == byte for byte in range(256)):
+            return BYTES.encode()  # as `export` writes that tokenizer
+        return blake3(msgspec.json.encode(ids)).hexdigest(4).encode()
+    return BYTES.encode() if isinstance(tokenizer, Bytes) else None
 
 
 def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:

@@ -35,18 +35,13 @@ def fork_ranks(
     memory: ComputeMemory,
     inherited: Inherited | None,
     report_of: Callable[[BaseException], object],
-    take_cores: Callable[[int], float] | None = None,
     observer: Callable[[int], Observer] = lambda rank: Unobserved(),
 ) -> list[Child]:
-    """Each runs until it is killed, and sends `report_of` any error through its pipe.
-
-    `take_cores(rank)` pins a rank, and returns how many threads there are for each core.
-    """
-    pin = take_cores or partial(_take_cores, memory.shape)
+    """Each runs until it is killed, and sends `report_of` any error through its pipe."""
 
     def set_up(rank: int, *_: object) -> Callback:
         pages.release_freed_buffers()
-        load = pin(rank)
+        load = _take_cores(memory.shape, rank)
         return lambda: ComputeRank(job, memory, rank, load, observer).serve()
 
     return [
@@ -56,6 +51,7 @@ def fork_ranks(
 
 
 def _take_cores(shape: Shape, rank: int) -> float:
+    """Pins a rank, and returns how many threads there are for each core."""
     load = shape.ranks * shape.threads / machine.core_count()
     machine.pin([shape.threads] * shape.ranks, rank)
     return load

@@ -63,4 +63,7 @@ class DiskShares:
         sure = max(left - max(usual, differences), 0)
         taken = self._memory.on_disk + differences
         free = int((1 - SLACK) * self._shape.disk_bytes) - taken
-        self._outbox.limit_disk(max(free, sure), sure)
+        if self._memory.is_starved:  # Something else has taken room, or heirs' frames hold it.
+            self._outbox.leave_the_disk()
+        else:
+            self._outbox.limit_disk(max(free, sure), sure)

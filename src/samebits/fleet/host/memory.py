@@ -16,7 +16,9 @@ from samebits.system import disk_arrays, local_disk, machine, pages, recycling
 from samebits.system.lost_pages import LostPages
 
 LEAST_FILE_BYTES = 1 << 20
-DISK_SECONDS = 1.0  # for spooled frames to make room
+# For spooled frames to make room on a full disk. The longer wait is for a state that memory lacks
+# the room for, since its host might be killed.
+DISK_SECONDS, STARVED_SECONDS, RETRY_SECONDS = 1.0, 30.0, 0.1
 # A disk that makes no file in so long is passed over, but only if memory has this much to spare.
 HUNG_SECONDS, SPARE_BYTES = 5.0, 1 << 30
 LEFT_BY_REBUILDS = 3 << 29  # of the machine's memory, when they borrow some beyond the budget
@@ -39,6 +41,8 @@ class Memory:
         self._in_memory: dict[int, int] = {}
         self._in_files: dict[int, int] = {}
         self._wanted: dict[int, int] = {}  # by thread
+        self._starved: set[int] = set()  # those threads that memory has no room for either
+        self._disk_stays_full = False
         self._lost_pages: dict[int, LostPages] = {}
         self._overdue: Future[Array] | None = None
         self._borrowing = threading.Lock()
@@ -48,6 +52,11 @@ class Memory:
     def on_disk(self) -> int:
         """With the files that are about to be made."""
         return sum([*self._in_files.copy().values(), *self._wanted.copy().values()])
+
+    @property
+    def is_starved(self) -> bool:
+        """Whether a state waits that neither the disk nor memory has room for."""
+        return bool(self._starved)
 
     def is_a_file(self, array: Array) -> bool:
         """For what `empty` returned."""
@@ -86,33 +95,39 @@ class Memory:
 
     def _on_the_disk(self, nbytes: int) -> Array | None:
         """Without room there, memory is the only hope."""
-        self._wanted[threading.get_ident()] = nbytes
+        thread, began = threading.get_ident(), time.monotonic()
+        self._wanted[thread] = nbytes
         try:
-            for pause in 0, DISK_SECONDS:
-                time.sleep(pause)
+            while True:
                 with suppress(Refused):
-                    if (array := self._in_a_file(nbytes)) is None:
-                        break
-                    self._lost_pages[key := id(array.base)] = LostPages(array)
-                    weakref.finalize(array.base, self._lost_pages.pop, key)
-                    return _counted(array, self._in_files)
-            return None
+                    array = self._in_a_file(nbytes)
+                    return None if array is None else self._watched(array)
+                waited = time.monotonic() - began
+                self._disk_stays_full |= waited >= STARVED_SECONDS
+                if waited >= DISK_SECONDS:
+                    if self._disk_stays_full or _fits_in_memory(nbytes):
+                        return None
+                    self._starved.add(thread)
+                time.sleep(RETRY_SECONDS)
         finally:
-            del self._wanted[threading.get_ident()]
+            del self._wanted[thread]
+            self._starved.discard(thread)
+
+    def _watched(self, array: Array) -> Array:
+        self._disk_stays_full = False
+        self._lost_pages[key := id(array.base)] = LostPages(array)
+        weakref.finalize(array.base, self._lost_pages.pop, key)
+        return _counted(array, self._in_files)
 
     def _in_a_file(self, nbytes: int) -> Array | None:
         """None if the disk hangs or spoils files, and memory can do without it."""
-
-        def fits_in_memory() -> bool:
-            return machine.available_memory() > nbytes + SPARE_BYTES
-
         hangs = (overdue := self._overdue) and not overdue.done()
-        if (hangs or not self.trusts_the_disk) and fits_in_memory():
+        if (hangs or not self.trusts_the_disk) and _fits_in_memory(nbytes):
             return None
         self._overdue = None
         made = local_disk.aside(lambda: disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0])
         while wait([made], HUNG_SECONDS).not_done:
-            if fits_in_memory():
+            if _fits_in_memory(nbytes):
                 self._overdue = made
                 return None
         return made.result()
@@ -120,6 +135,10 @@ class Memory:
     def _room(self) -> int:
         in_states = sum(self._in_memory.copy().values())
         return self._budget - self._for_totals * self.owns - in_states
+
+
+def _fits_in_memory(nbytes: int) -> bool:
+    return machine.available_memory() > nbytes + SPARE_BYTES
 
 
 def _counted(array: Array, sizes: dict[int, int]) -> Array:

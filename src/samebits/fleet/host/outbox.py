@@ -116,6 +116,14 @@ class Outbox:
             self._spool.limit_disk(nbytes)
             self._make_room()
 
+    def leave_the_disk(self) -> None:
+        """Gives up all frames there that some owner has had, even those that an heir asks for."""
+        self.limit_disk(0, 0)
+        for kept in (each for frames in self._by_shard.values() for each in frames):
+            if kept.spooled and kept.delivered:
+                self._warn(kept)
+                self._forget(kept)
+
     def add(self, parcel: Parcel, frame: Frame, payload: Bytes) -> None:
         kept = Kept(parcel, frame, payload)
         parcel.frames.append(kept)

@@ -79,6 +79,7 @@ class OwnedShard:
         self._totals: dict[m.TryId, Total] = {}
         self._risks = defaultdict[m.TryId, Risk](Risk)
         self._looked_in_store: m.Serial | None = None  # in this tenure, for saved totals
+        self._took_totals: m.Serial | None = None  # in this tenure, from its donor
         self._summed: m.Summed | None = None
         self._stored: _Stored | None = None
         self._prepared: tuple[m.Decided, State] | None = None
@@ -89,8 +90,12 @@ class OwnedShard:
         self._server = WeightServer(shared.workers, self._files)
 
     def takes_frames(self, tenure: m.Serial) -> bool:
-        """Not before any earlier owner's totals, which would be lost if they overlapped its own."""
-        return self.tenure == tenure and not self.awaits and "saved totals" not in self._busy
+        """Not before any earlier owner's totals, which would be lost if they overlapped its own.
+
+        A donor's state may come much later, and a leaver's frames must be out before it is killed.
+        """
+        has_totals = not self.awaits or self._took_totals == tenure
+        return self.tenure == tenure and has_totals and "saved totals" not in self._busy
 
     def advance(self) -> None:
         try:
@@ -166,6 +171,7 @@ class OwnedShard:
 
     def take_over(self, handed: t.HandedShard, payload: Buffer, fetch: acquire.Fetch) -> None:
         def take_states(_: None) -> None:
+            self._took_totals = tenure
             new_state = partial(State, shared.spec, self.shard, memory=shared.memory)
             work = partial(acquire.take_states, handed, new_state, fetch)
             self._run("take over", self._workers.rebuilds.submit(work), taken)

@@ -73,7 +73,7 @@ class HostProcess:
         self._loop, self._me, self._note_move = loop, me.name, note_move
         self._table = Table(Serial(), 0)
         self._moves, self._is_advancing = 0, False
-        self._capacity, self._sums = shape.capacity, shape.replicas * shape.has_sum
+        self._shape = shape
         self._held = HeldRequests(loop)
         self._reports = Reports(loop, self._state, send)
         self._peers = peers.Peers(
@@ -184,8 +184,9 @@ class HostProcess:
             self._peers.stalled(),
             self._owner.moves,
             checked=self._checks.checked(),
-            capacity=self._capacity,
-            sums=self._sums,
+            capacity=self._shape.capacity,
+            sums=self._shape.replicas * self._shape.has_sum,
+            replicas=self._shape.replicas,
         )
 
     def _changed(self) -> None:

@@ -141,9 +141,9 @@ class State:
             self.check_copy(index, self._arrays_of(stretch))
 
     def quanta(self, later: int) -> Array | None:
-        """Those of the next step, or of the one after it."""
+        """Those of the next step, or of the one after it. A view would keep the whole state."""
         has_quanta = optimizer.has_quanta(self._spec, self.shard.info)
-        return np.ascontiguousarray(self.arrays[-1][:, later % MASTERS]) if has_quanta else None
+        return self.arrays[-1][:, later % MASTERS].copy() if has_quanta else None
 
     def reads(self, later: int) -> Rows:
         """What that step reads, checked. Hosts that fetch it at the same time share one array."""

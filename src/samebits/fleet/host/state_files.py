@@ -1,6 +1,7 @@
 """What an owner does when its disk has changed a state: it drops the shard's, and rebuilds them."""
 
 import warnings
+import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
 from functools import partial
@@ -17,10 +18,12 @@ LOSSES_TO_DISTRUST, MOST_LOSSES = 2, 4
 
 
 class StateFiles:
-    """One shard's. `drop` must forget all of its states."""
+    """One shard's. The method `drop` must forget all of its states."""
 
     def __init__(self, workers: Workers, memory: Memory, drop: Callable[[], None]) -> None:
-        self._workers, self._memory, self._drop = workers, memory, drop
+        self._workers, self._memory = workers, memory
+        # A cycle would keep a shard's states after it was handed over, until a full collection.
+        self._drop = weakref.WeakMethod(drop)
         self._losses = 0
 
     def then(
@@ -57,4 +60,5 @@ class StateFiles:
         if self._losses >= LOSSES_TO_DISTRUST:
             self._memory.trusts_the_disk = False
         warnings.warn(f"{error} That shard is being rebuilt.", stacklevel=1)
-        self._drop()
+        if drop := self._drop():
+            drop()

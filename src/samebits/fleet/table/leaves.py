@@ -33,12 +33,32 @@ class TryLeaves:
         self.results: dict[int, tuple[str, LeafResult]] = {}
         self.added = 0  # a bit for each leaf that every total has
         self.begun = 0  # a bit for each that some total has
+        self.moved_at = -math.inf  # when either last changed
         self.coming: dict[int, set[str]] = {}  # from these hosts
         self.coming_at: dict[int, float] = {}  # when it last was
         self.due_from: dict[int, float] = {}  # when it was last given out, or an heir came for it
         self.others_seconds: dict[int, float] = {}  # of the other leaves in its parcel
         self.taken_at: dict[tuple[int, str], float] = {}  # by leaf and host
         self.made: dict[tuple[int, str], float] = {}  # the part of its frames, if the host says
+
+    def note_totals(self, totals: Iterable[int], now: float) -> None:
+        """Each has a bit for each leaf in it."""
+        before, self.added = (self.added, self.begun), -1
+        for each in totals:
+            self.added &= each
+            self.begun |= each
+        if before != (self.added, self.begun):
+            self.moved_at = now
+
+    def are_frames_queueing(self, since: float) -> bool:
+        """Whether most hosts are still sending leaves that they began before `since`.
+
+        An owner's link is then the cause, and a backup's frames would only lengthen its queue.
+        """
+        computed = (leaf for leaf in self.lacking() if leaf in self.results and leaf in self.coming)
+        begun = ((leaf, self.due_from[leaf] + self.others_seconds[leaf]) for leaf in computed)
+        late = {self.results[leaf][0] for leaf, at in begun if at < since}
+        return 2 * len(late) > max(len(set().union(*self.coming.values())), 2)
 
     def is_new(self, leaf: int) -> bool:
         return not (leaf in self.coming_at or leaf in self.results or self.begun >> leaf & 1)
@@ -207,10 +227,15 @@ class Leaves:
         usual = median(self._times) if self._times else None
 
         def late(leaves: TryLeaves, factor: float, more: float) -> Iterator[tuple[TryLeaves, int]]:
-            for leaf in leaves.lacking() if usual is not None else ():
-                waited = now - leaves.due_from.get(leaf, now)
-                expected = (usual or 0) + leaves.others_seconds.get(leaf, 0)
-                if leaf in leaves.coming and waited > factor * expected + more:
+            if usual is None:
+                return
+            is_moving = now - leaves.moved_at < OVERDUE * usual + self._patience
+            is_queueing = is_moving and leaves.are_frames_queueing(now - LATE * usual)
+            for leaf in leaves.lacking():
+                if leaf not in leaves.coming or (is_queueing and leaf in leaves.results):
+                    continue
+                expected = usual + leaves.others_seconds.get(leaf, 0)
+                if now - leaves.due_from[leaf] > factor * expected + more:
                     yield leaves, leaf
 
         for leaves in tries:

@@ -275,30 +275,30 @@ class FleetTable:
         if not self.is_ready and not any(owner.host for owner in self._owners.of):
             started = staying
         owning = {owner.host for owner in self._owners.of}
-        heirs = {name: n for name, n in staying.items() if name in started or name in owning}
+        # A joiner has no pace yet, so the usual one is the best that counts. Or any owner that was
+        # a little faster would inherit before a host that owns nothing.
+        able = {name: min(n, self._hosts[name].host.cores) for name, n in staying.items()}
+        heirs = {name: n for name, n in able.items() if name in started or name in owning}
         if any(owning):  # The first loads are those that the hosts' shapes were chosen for.
             self._owners.capacities = {x.name: x.capacity for x in views if x.capacity is not None}
         self.lacks_room = not any(
             self._owners.replace_the_gone(each, self._hosts.__contains__, self._status.has_state)
-            for each in (heirs or staying, staying)
+            for each in (heirs or able, able)
         )
         if self._may_even_out and not self.lacks_room:
             # A joiner's link is busy with its first weights, and an unsaved shard has two states.
-            able = {x: n for x, n in started.items() if x in owning or self._hosts[x].report.ready}
+            ready = {x: n for x, n in started.items() if x in owning or self._hosts[x].report.ready}
             earlier = (save for save in self._saves.wanted() if save.step < self.step)
             unsaved = {shard for save in earlier for shard in save.missing}
-            self._owners.even_out(able, lambda x: x not in unsaved and self._status.has_state(x))
+            self._owners.even_out(ready, lambda x: x not in unsaved and self._status.has_state(x))
             self._may_even_out = False
 
     def _note_leaves(self, now: float) -> None:
         self._leaves.open({each.id: self._count(each) for each in self._steps.commit.passes})
         self._leaves.note(self._hosts.values(), now)
         for leaves in self._leaves.tries.values():
-            leaves.added = -1
-            for shard in () if leaves.id.is_held_out else self._summed:
-                added = self._status.added(shard, leaves.id)
-                leaves.added &= added
-                leaves.begun |= added
+            shards = () if leaves.id.is_held_out else self._summed
+            leaves.note_totals((self._status.added(shard, leaves.id) for shard in shards), now)
         owners = enumerate(self._owners.of)
         if any(owner.donor or not self._status.has_state(shard) for shard, owner in owners):
             self._leaves.put_off(now)

@@ -20,7 +20,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from samebits.arithmetic.floats import Array
 from samebits.errors import Refused
 from samebits.interop.pytorch.calls import Call, sample
-from samebits.interop.pytorch.capture import Capture, WithLoss, attributes_of
+from samebits.interop.pytorch.capture import Capture, attributes_of
 from samebits.interop.pytorch.gradients import steps_back
 from samebits.interop.pytorch.lazy_tensors import LazyTensor
 from samebits.interop.pytorch.memory import remembers
@@ -29,6 +29,7 @@ from samebits.interop.pytorch.own_loss import may_have_own_loss, require_causal,
 from samebits.interop.pytorch.rewriting import as_called
 from samebits.interop.pytorch.small_integers import AsSmallIntegers
 from samebits.interop.pytorch.source_lines import current_line
+from samebits.interop.pytorch.with_loss import WithLoss
 from samebits.models.lazy_arrays import LazyArray, lazy_values
 from samebits.nn.purity import Watch
 from samebits.system import machine

@@ -8,7 +8,8 @@ import torch
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
 from samebits.interop.pytorch.calls import ROWS
-from samebits.interop.pytorch.capture import Capture, WithLoss, export
+from samebits.interop.pytorch.capture import Capture, export
+from samebits.interop.pytorch.with_loss import WithLoss
 
 
 def ignores(name: str, wrapped: WithLoss, fields: Mapping[str, Field], capture: Capture) -> bool:

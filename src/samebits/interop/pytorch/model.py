@@ -188,9 +188,9 @@ class Imported(Placed):
     def _capture(
         self, fields: Mapping[str, Field], train: Train, weights: object, adapted: bool
     ) -> None:
-        from samebits.interop.pytorch.capture import WithLoss
         from samebits.interop.pytorch.eager import Eager
         from samebits.interop.pytorch.unsupported import naming_the_layer
+        from samebits.interop.pytorch.with_loss import WithLoss
 
         self.fields = fields
         self._rounds = train.precision != "fp32"
@@ -228,8 +228,8 @@ class Imported(Placed):
 
     def _unfed(self, fields: Mapping[str, Field], adapted: bool) -> list[str]:
         """Without those of a tokenizer's fields that the user's own code would ignore."""
-        from samebits.interop.pytorch.capture import WithLoss
         from samebits.interop.pytorch.ignored import ignores
+        from samebits.interop.pytorch.with_loss import WithLoss
 
         names = unfed_arguments(self._module, {*fields, *self._arguments})
         if self.on_tokens or not self.has_own_code():

@@ -16,8 +16,8 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
 from samebits.errors import Refused
-from samebits.interop.pytorch.capture import loss_in
 from samebits.interop.pytorch.installed_code import is_users
+from samebits.interop.pytorch.with_loss import loss_in
 from samebits.nn.purity import Watch
 
 _ROUNDING = 1e-5  # of the largest logit

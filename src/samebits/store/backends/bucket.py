@@ -41,6 +41,8 @@ _RACERS = 4
 _RACES = 40  # Two pools of one size showed in three races of four.
 _MOST_HASHED = 8 << 20  # bytes. For more, a request is quicker than an MD5.
 _PLAIN_TYPES = ("", "binary/octet-stream", "application/octet-stream")  # of what samebits writes
+MOST_VOUCHED = 50_000  # files, beyond which those of these folders are forgotten
+_EVER_NEW = ("checkpoints/", "cluster/", "log/", "rows/")
 _STORES_ETAG = re.compile(r"(?i)[0-9a-f]{32}(-\d+)?|0x[0-9a-f]+")  # S3's, or Azure's
 _LONGEST_TRANSFER = 1200.0  # seconds, while the store answers other requests
 _UNEXPLAINED = (FileNotFoundError, exceptions.GenericError, exceptions.PermissionDeniedError)
@@ -345,8 +347,15 @@ class Bucket:
             files = self.listing(name.rpartition("/")[0]).files
             if name not in files or not files[name].is_of(reply.meta):
                 raise OSError(PAGE)
-            self._vouched |= files
+            self._vouch_for(files)
         return reply
+
+    def _vouch_for(self, files: dict[str, Listed]) -> None:
+        """A job makes new files for weeks. A corpus has no more, and is read again and again."""
+        if len(self._vouched) > MOST_VOUCHED:
+            known = self._vouched.copy().items()
+            self._vouched = {name: x for name, x in known if not name.startswith(_EVER_NEW)}
+        self._vouched |= files
 
     def _head(self, name: str, listed: Listed | None = None) -> "ObjectMeta | None":
         """A failed HEAD has no body to say who answered or why, so a GET then asks again."""

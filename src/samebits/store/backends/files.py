@@ -15,6 +15,7 @@ from functools import cached_property, wraps
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, ParamSpec, TypeAlias, TypeVar
 
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from samebits.errors import Damaged, Full, NoBucket, Refused, Rejected, Unavailable
@@ -368,7 +369,8 @@ class Store:
         data = self.backend.read(name, most)
         if data is None or len(data) > _LARGEST_PAGE or name.partition("/")[0] not in LASTING:
             return data
-        if bears_its_hash(data) or self.backend.read(name, most) == data:
+        is_named_by_hash = Path(name).stem == blake3(data).hexdigest()
+        if is_named_by_hash or bears_its_hash(data) or self.backend.read(name, most) == data:
             return data
         return self.backend.read(name, most)
 

@@ -26,7 +26,7 @@ from samebits.store.checkpoints.manifests import (
 from samebits.store.checkpoints.retention import to_retire
 from samebits.store.checkpoints.scrub import Scrubber
 from samebits.store.checkpoints.self_description import SelfDescription, description_name
-from samebits.store.hashed import BY_CHECKSUM_FORMAT, CHECKPOINT_FORMAT, encode_hashed
+from samebits.store.hashed import CHECKPOINT_FORMAT, MANIFEST_FORMAT, encode_hashed
 from samebits.store.log.entries import Retired, RunState, Saved
 from samebits.store.log.parts import Checkpoint, Place
 from samebits.store.log.run_log import RunLog
@@ -87,8 +87,8 @@ def write_manifest(
         known = known_amendments_hash(description.state)
         manifest = replace(manifest, run=run, known_amendments=known)
         store.create(description_name(manifest), [described])
-    format = BY_CHECKSUM_FORMAT if manifest.is_by_checksum else CHECKPOINT_FORMAT
-    data, hash = encode_hashed(manifest, format)
+    has_new_keys = manifest.known_amendments or manifest.is_by_checksum
+    data, hash = encode_hashed(manifest, MANIFEST_FORMAT if has_new_keys else CHECKPOINT_FORMAT)
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Incomplete(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
     checkpoint = manifest.checkpoint(hash)

@@ -63,11 +63,15 @@ class HeldFiles:
     def folder(self) -> str:
         return next((os.path.dirname(extent.name) for extent in self.extents()), "")
 
-    def answers(self, seconds: float) -> bool:
+    def answers(self, seconds: float, empty: bool = False) -> bool:
         """Whether the disk takes a change in time. It isn't asked again until it has answered."""
         if self._trial and self._trial.is_alive():
             return False
-        self._trial = threading.Thread(target=lambda: self.truncate(self.nbytes), daemon=True)
+
+        def change() -> None:
+            self.truncate(0 if empty else self.nbytes)
+
+        self._trial = threading.Thread(target=change, daemon=True)
         self._trial.start()
         self._trial.join(seconds)
         return not self._trial.is_alive()

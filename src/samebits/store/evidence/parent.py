@@ -27,6 +27,7 @@ from samebits.store.log.entries import (
 from samebits.store.log.parts import checkpoint_folder
 from samebits.store.log.records import Flaw, Record, has_entry, last_index, read_record
 from samebits.store.log.run_log import RunLog
+from samebits.store.log.step_search import step_record
 from samebits.store.log.survey import last_good_state, survey
 from samebits.store.restores.intents import Outcome
 from samebits.store.restores.lost_evidence import unlogged_evidence
@@ -193,7 +194,8 @@ class ParentRun:
     def _digest_now(self) -> str | None:
         if self._log and self._origin.step <= self.state.step:
             with suppress(Damaged):  # `_history` tells of it.
-                return self._log.digest_of(self._origin.step)
+                record = step_record(self._log, self._origin.step)
+                return record.digest if record else None
         return None
 
     def _is_another_run(self) -> bool:

@@ -46,7 +46,7 @@ OPERATIONS = {
 
 def add(sums: Array, more: Array) -> Array:
     """Adds to `sums`, which is contiguous, and returns it."""
-    _run(ADD, _by_row(sums), _by_row(more))
+    _run(ADD, by_row(sums), by_row(more))
     return sums
 
 
@@ -66,12 +66,12 @@ def add_coded(sums: Array, code: Array) -> int:
 
 def scale(gradient: Array, sums: Array, sizes: Array) -> None:
     """`quanta.gradient`, into a contiguous array."""
-    _run(SCALE, _by_row(gradient), _by_row(sums), sizes)
+    _run(SCALE, by_row(gradient), by_row(sums), sizes)
 
 
 def _run(name: str, *arrays: Array) -> None:
     kernels.watched(NativeCall(name, arrays, (), ()), partial(OPERATIONS[name].run, *arrays))()
 
 
-def _by_row(array: Array) -> Array:
+def by_row(array: Array) -> Array:
     return array.reshape(len(array), math.prod(array.shape[1:]))

@@ -1,6 +1,5 @@
 """The calls that round a term: one leaf's gradient from one use of a parameter."""
 
-import math
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
@@ -11,6 +10,7 @@ from samebits.arithmetic.oracle import Rounding
 from samebits.calls.builder import Call
 from samebits.calls.gradients import Writer
 from samebits.calls.row_blocks import row_blocks, shorter_products
+from samebits.zero.integer.operations import by_row
 
 SumsFor = Callable[[slice], Array]
 
@@ -46,7 +46,7 @@ def rounded(
         yield from _experts(gradient, sums_for, rounding, most_rows)
     else:
         rows = slice(0, shape[0])
-        sums = _by_row(sums_for(rows))
+        sums = by_row(sums_for(rows))
         x = scratch[: sums.size].reshape(sums.shape)
         adding = kernels.add_rounded.bind(sums, rounding.flags, x, *rounding[1:])
         yield Rounded(rows, sums, [writer(x, ()), adding])
@@ -55,7 +55,7 @@ def rounded(
 def round_touched(sums: Array, rows: Array, values: Array, rounding: Rounding) -> None:
     """Rounds a sparse term into `sums`, which like its `values` has only those `rows`."""
     some = _of_rows(rounding, rows)
-    kernels.add_rounded(_by_row(sums), some.flags, values.reshape(_by_row(sums).shape), *some[1:])
+    kernels.add_rounded(by_row(sums), some.flags, values.reshape(by_row(sums).shape), *some[1:])
     rounding.flags[rows] = some.flags
 
 
@@ -89,7 +89,3 @@ def _experts(
 
 def _of_rows(rounding: Rounding, rows: Array | slice) -> Rounding:
     return rounding._replace(flags=rounding.flags[rows], quanta=rounding.quanta[rows])
-
-
-def _by_row(array: Array) -> Array:
-    return array.reshape(len(array), math.prod(array.shape[1:]))

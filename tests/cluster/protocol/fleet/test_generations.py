@@ -107,7 +107,7 @@ def test_an_idle_host_hears_of_the_end_only_after_the_last_full_save():
 
 def test_a_leaver_hands_nothing_over_to_the_first_generation_of_a_fleet():
     world = a_fleet()
-    world.fleet_planner.serves = lambda hosts, has_checkpoint: world.promises.step > 3
+    world.fleet_planner.why_not = lambda *_: None if world.promises.step > 3 else "it is early"
     world.launch(3, joining=True, remote=True)
     go_on(world, 5)
     members(world)[0].terminate()

@@ -75,7 +75,7 @@ def test_the_next_start_finishes_a_last_save_that_lost_all_hosts(until, is_serve
     for host in world.hosts:
         host.kill()
     assert state_of(world).latest.is_increment
-    world.fleet_planner.serves = lambda hosts, has_checkpoint: is_served
+    world.fleet_planner.why_not = lambda *_: None if is_served else "it may not"
     hosts = world.launch(2, until=until)
     world.finish(60)
     latest = state_of(world).latest

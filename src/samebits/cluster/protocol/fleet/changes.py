@@ -240,6 +240,7 @@ class Changes:
             if not change.stays[name].shape:
                 tracker.table.give_back(name)
         self._joiners |= self._newcomers(change.joiners)
+        self._forget_old_hosts()
         self.tell_the_table()
 
     def deadline_of(self, member: Member) -> float:
@@ -272,6 +273,14 @@ class Changes:
             return 0.0
         grace = GRACE_STEPS * self._tracker.table.seconds_of_passes()
         return self._noticed_at(member) + min(grace, LONGEST_NOTICE)
+
+    def _forget_old_hosts(self) -> None:
+        """A fleet's generation can outlast thousands."""
+        tracker, known = self._tracker, self._membership.remembered
+        self._joiners.intersection_update(known)
+        tracker.strangers.intersection_update(known)
+        tracker.activities = {name: x for name, x in tracker.activities.items() if name in known}
+        self._stalls.forget_old_hosts()
 
     def _newcomers(self, names: Collection[str]) -> set[str]:
         members = self._membership.members

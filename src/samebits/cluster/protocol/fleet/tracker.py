@@ -89,6 +89,7 @@ class FleetTracker(Tracker):
         self._muon_flops = _muon_flops_a_value(fleet.spec)
         self._was_ready = False
         self._reports: dict[str, Report] = {}
+        self._replicas: dict[str, int] = {}  # of the hosts that a record may name
         self._able_at: dict[str, float] = {}  # when each host last seemed able to compute a leaf
         self._unfinished: dict[str, set[int]] = {}  # the steps of its leaves since its last result
 
@@ -155,6 +156,7 @@ class FleetTracker(Tracker):
         now, last = self._context.now, self._reports.get(host, Report(0, Serial()))
         self.table.on_report(host, report, now)
         self._reports[host] = report
+        self._replicas[host] = report.replicas
         self.loaded.add(host)
         self.strangers.discard(host)
         if report.ready:
@@ -193,6 +195,8 @@ class FleetTracker(Tracker):
             for name, seconds in zip(names, whole.record.compute, strict=False):
                 if name in self.loaded:
                     self.seconds_given[name] = self.seconds_given.get(name, 0.0) + seconds
+            self._replicas = {name: self._replicas.get(name, 1) for name in names}
+            self.time_kept.replicas = list(self._replicas.values())
             self._on_whole(whole.record, None)
             self.digests.clear()
             self.taken = None if self.difference else whole
