@@ -15,7 +15,7 @@ from samebits.errors import Damaged, Refused
 
 # Log entries have the latest format. Every writer reads the last entry before it changes anything,
 # so raising this number stops the earlier releases, which would misread what a run keeps.
-FORMAT = 6
+FORMAT = 7
 CHECKPOINT_FORMAT = 4  # of shards, descriptions and other manifests
 # Of a manifest that describes its run, or has shards with checksums in their names. Earlier
 # releases would drop keys of that description, and take an increment's decisions for damage.
