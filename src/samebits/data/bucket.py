@@ -146,8 +146,12 @@ class Remote:
         """The same object, without what earlier listings said."""
         return replace(self, _bucket=self._bucket.without_listings())
 
+    @property
+    def is_root(self) -> bool:
+        return self._key == "."
+
     def is_dir(self) -> bool:
-        return any(self._bucket.listing("" if self._key == "." else self._key))
+        return any(self._bucket.listing("" if self.is_root else self._key))
 
     def glob(self, pattern: str) -> list["Remote"]:
         """The files in this folder that fit."""
@@ -166,9 +170,9 @@ class Remote:
         patience = _FIRST_PATIENCE if is_first else _OUTAGE
         self._bucket.ask(self._key, lambda x: x.upload(self._key, path), patience, "write")
 
-    def delete(self, is_first: bool = False) -> None:
+    def unlink(self, is_first: bool = False) -> None:
         patience = _FIRST_PATIENCE if is_first else _OUTAGE
-        self._bucket.ask(self._key, lambda x: x.delete(self._key), patience, "delete")
+        self._bucket.ask(self._key, lambda x: x.unlink(self._key), patience, "delete")
 
     def exists(self) -> bool:
         return self._bucket.listed(self._key) is not None

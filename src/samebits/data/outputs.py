@@ -33,6 +33,7 @@ class _Uploads:
         self._list_earlier: Callable[[], list[Remote]] = list
 
     def open(self, path: Remote) -> BinaryIO:
+        _require_no_folder(path)
         staged = self._folder / f"{len(self._files)}.{path.name}"
         self._files[path] = self._stack.enter_context(staged.open("wb", buffering=1 << 20))
         return self._files[path]
@@ -53,7 +54,7 @@ class _Uploads:
             raise userfiles.written_meanwhile(earlier[0])
         for path in earlier:
             if path not in self._files or (path == main and len(names) > 1):
-                path.delete()
+                path.unlink()
         for path in sorted(self._files, key=lambda x: (x == main, self._files[x].tell())):
             path.upload(Path(self._files[path].name))
 
@@ -63,12 +64,23 @@ class _Uploads:
         probe = main.with_name(f".{main.name}.{secrets.randbits(40)}.partial")
         probe.upload(empty, is_first=True)
         with suppress(SamebitsError):  # A new output needs no right to delete.
-            probe.delete(is_first=True)
+            probe.unlink(is_first=True)
 
 
 def destination(path: str | os.PathLike[str]) -> File:
-    """Where to write an output. Call it before the work that makes the output."""
-    return bucket.file_at(path)
+    """Where to write an output that is one file, or has one main file."""
+    file = bucket.file_at(path)
+    if os.fspath(path).endswith("/"):
+        raise Refused(f"{path} is the name of a folder. Name a file, as in {file / 'NAME'}.")
+    if isinstance(file, Remote):
+        _require_no_folder(file)
+    return file
+
+
+def _require_no_folder(path: Remote) -> None:
+    """A bucket would take the file, and MinIO would then stop listing what is in the folder."""
+    if path.is_root or path.afresh().is_dir():
+        raise Refused(f"{path} is a folder. Name a file to write, as in {path / 'NAME'}.")
 
 
 @contextmanager
@@ -78,8 +90,7 @@ def whole_output(main: File, overwrite: bool = True) -> Iterator[Output]:
         with userfiles.whole_output(main, overwrite) as output:
             yield output
         return
-    if main.afresh().is_dir():  # MinIO would stop listing the files in it.
-        raise Refused(f"{main} is a folder. Name a file to write, as in {main / 'NAME'}.")
+    _require_no_folder(main)
     try:
         with ExitStack() as stack:
             uploads = _Uploads(stack, overwrite)

@@ -12,9 +12,9 @@ from blake3 import blake3
 from samebits import job as jobs
 from samebits.config import Table
 from samebits.data import Dataset, Source, as_dataset, hub
-from samebits.data.bucket import File
+from samebits.data.bucket import File, file_at
 from samebits.data.links import LinkOutside
-from samebits.data.outputs import destination, whole_output
+from samebits.data.outputs import whole_output
 from samebits.data.text.tokenizer import BYTES, TokenizerName, load_tokenizer
 from samebits.errors import Refused
 from samebits.interop.export.base import base_keys
@@ -86,7 +86,7 @@ def export(
     if dtype not in ("float32", "bfloat16"):
         raise Refused(f'dtype must be "float32" or "bfloat16", not {dtype!r}.')
     chosen = named_class(as_class)
-    place = destination(out)
+    place = file_at(out)
     is_config = expanded(run).is_file()
     checkpoints, dataset = _checkpoints(run, step, average, on_read)
     if data is not None:

@@ -225,7 +225,13 @@ class Bucket:
         paths = {*files, *folders} if prefixes else files
         return [path.rpartition("/")[2] for path in paths]
 
+    def unlink(self, name: str) -> None:
+        """Deletes a user's file in S3: that one key, and none of its earlier versions."""
+        with self._translated():
+            s3_deletion.delete(self._requests, [name])
+
     def delete(self, name: str) -> None:
+        """Frees a store's own file, or its folder with all that is in it, and every version."""
         with self._translated():
             if not self._is_s3:
                 azure.delete(self._client, name)
