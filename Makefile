@@ -2,6 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 SOURCES := pyproject.toml meson.build $(shell find src -type f -not -name '*.pyc' -not -name '*.so')
 PYTEST := $(BIN)/pytest --numprocesses=auto --maxprocesses=28 --dist=worksteal
+ALONE := $(shell grep --recursive --files-with-matches --include='test_*.py' mark.alone tests)
 # pip would compile bytecode on one core. Some packages hold files for other Pythons, which fail.
 INSTALL := $(BIN)/pip install --quiet --no-compile
 COMPILE := $(BIN)/python -m compileall -qq -j0 .venv/lib || true
@@ -37,7 +38,8 @@ test: .venv/installed-test
 	$(PYTEST) -m 'not slow'
 
 test-all: .venv/installed-test
-	$(PYTEST) --durations=40
+	$(PYTEST) --durations=40 -m 'not alone'
+	$(BIN)/pytest -m alone $(ALONE)
 
 lint: .venv/installed-lint .venv/installed-test
 	$(BIN)/ruff check .

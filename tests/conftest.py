@@ -51,6 +51,7 @@ def failed_feeds_forgotten():
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "slow: left out of `make test`")
+    config.addinivalue_line("markers", "alone: needs the whole machine, so it runs after the rest")
     config.addinivalue_line("markers", "starts_first: takes minutes, so it mustn't come last")
 
 

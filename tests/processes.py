@@ -26,6 +26,11 @@ def _stat(pid):
     return name, rest.split()[0], int(rest.split()[1])
 
 
+def name_of(pid):
+    stat = _stat(pid)
+    return stat[0] if stat else ""
+
+
 def alive(pid):
     stat = _stat(pid)
     return stat is not None and stat[1] not in "ZX"
@@ -44,8 +49,27 @@ def is_asleep(pid):
 
 def is_still(pid):
     """Whether no thread runs. One in a call to a slow disk ends that call before it stops."""
-    threads = (_stat(f"{pid}/task/{task.name}") for task in Path(f"/proc/{pid}/task").glob("*"))
-    return all(stat is None or stat[1] in "TZX" for stat in threads)
+    return _states_of_threads(pid) <= set("TZX")
+
+
+def runs_no_more(pid):
+    """After SIGSTOP: whether each thread has stopped, or waits in a call that it can't leave."""
+    return _states_of_threads(pid) <= set("TtZXD")
+
+
+def _states_of_threads(pid):
+    try:
+        threads = os.listdir(f"/proc/{pid}/task")
+    except OSError:
+        return set()
+    return {stat[1] for thread in threads if (stat := _stat(f"{pid}/task/{thread}"))}
+
+
+def leads_a_session(pid):
+    try:
+        return os.getsid(pid) == pid
+    except ProcessLookupError:
+        return False
 
 
 def descendants(root):

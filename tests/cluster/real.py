@@ -13,7 +13,15 @@ from samebits.reference.trainer import Reference
 from samebits.store import open_store
 from samebits.store.log.entries import Generation, Steps
 from samebits.store.log.run_log import RunLog
-from tests.processes import alive, descendants, is_anothers, wait_for
+from tests.processes import (
+    alive,
+    descendants,
+    is_anothers,
+    leads_a_session,
+    name_of,
+    runs_no_more,
+    wait_for,
+)
 
 CONFIG = Path(__file__).with_name("job.toml")
 ROOT = Path(__file__).parents[2]
@@ -32,9 +40,20 @@ def reference_digest(step, overrides=()):
 
 
 def kill(*pids, number=signal.SIGKILL):
+    """Several hosts are all stopped first, so that none of them acts on another's death."""
+    if number == signal.SIGKILL and _are_several_hosts(pids):
+        others = [pid for pid in pids if pid != os.getpid()]
+        kill(*others, number=signal.SIGSTOP)
+        wait_for(lambda: all(map(runs_no_more, others)), "the processes to stop")
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, number)
+
+
+def _are_several_hosts(pids):
+    launchers = sum(map(leads_a_session, pids))
+    agents = sum(name_of(pid).startswith("sb-agent") for pid in pids)
+    return launchers > 1 or (launchers == 1 and agents > 1)
 
 
 def agent_of(host):

@@ -9,10 +9,10 @@ from tests.cluster.real import agent_of, kill, ranks_of
 
 
 @pytest.mark.slow
+@pytest.mark.alone
 def test_many_ranks_equal_the_reference_through_the_loss_of_their_leader(run):
     large = machine.core_count() >= 16 and machine.available_memory() > 40 << 30
     hosts, ranks = (64, 1024) if large else (8, 32)
-    # At a low priority, so that tests that run beside this one aren't starved.
     launcher = run.train(hosts, ranks, "--tp=4", prefix=["nice", "-n", "12"], checkpoint__every=2)
     state = run.goes_on(hosts)
     assert len(ranks_of(launcher.pid)) == ranks
