@@ -17,6 +17,10 @@ class ReadCounts:
     def __init__(self, parameters: Sequence[ParameterInfo], counts: Array) -> None:
         self._numbers, self._counts = {x.name: at for at, x in enumerate(parameters)}, counts
 
+    def note(self, name: str) -> None:
+        """For a pass that only says what it is about to read."""
+        self._counts[self._numbers[name]] += 2
+
     def around(self, call: Callable[[], object], names: Iterable[str]) -> Callable[[], object]:
         counts, numbers = self._counts.data, [self._numbers[name] for name in names]
 

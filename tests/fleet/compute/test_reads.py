@@ -10,6 +10,7 @@ from samebits.fleet.messages import TryId
 from samebits.fleet.shape import Shape
 from samebits.optim.quanta import FIRST_TRY
 from samebits.runtime.weights import ReadCounts, read_between
+from samebits.system.stacks import busy_stacks
 from tests.fleet.compute.lone_host import after, on_a_host, reference_sums
 from tests.fleet.compute.test_frames import JOBS
 
@@ -76,3 +77,24 @@ def test_a_look_at_every_frame_names_each_parameter_only_a_few_times():
     named = on_a_host(job, Shape(tp=2, recompute=1.01), work)
     assert named.keys() == {info.name for info in job.spec.graph.parameters}
     assert sum(named.values()) < 6 * len(named)
+
+
+@pytest.mark.parametrize("rows", [(), (1,)], ids=["training", "held out"])
+def test_a_pass_that_gives_no_frame_is_seen_to_move(rows):
+    """Or the watchdog would take a long one for a hang."""
+    job = JOBS["deep"]()
+
+    def score_the_training_data():
+        type(job).scored_sets = property(lambda _: {"eval": job.data})
+
+    def work(host):
+        host.load(after(job, 2))
+        id, ends, seen = TryId(-3 if rows else 3, b""), [], []
+        look = lambda _: seen.append(host.replicas._replicas[0].has_moved())  # noqa: E731
+        idle = host.replicas.moving()
+        host.replicas.run(id, FIRST_TRY, 0, 0, print, ends.append, None, look, rows, (), False)
+        host.loop.run(lambda: ends)
+        return idle, seen, "in serve" in busy_stacks()
+
+    shape = Shape(has_sum=True)
+    assert on_a_host(job, shape, work, score_the_training_data) == (set(), [True], False)

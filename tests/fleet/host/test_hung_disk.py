@@ -4,7 +4,7 @@ import threading
 import numpy as np
 import pytest
 
-from samebits.errors import Refused
+from samebits.errors import Refused, Unavailable
 from samebits.fleet.host import memory
 from samebits.fleet.host.memory import LEAST_FILE_BYTES, Memory
 from samebits.system import disk_arrays, machine
@@ -24,10 +24,21 @@ def test_a_state_waits_for_a_hung_disk_only_if_memory_is_short(monkeypatch, has_
 
     asked, is_back, owner = [], threading.Event(), Memory(0)
     monkeypatch.setattr(memory, "HUNG_SECONDS", 0.01)
+    monkeypatch.setattr(memory, "HUNG_LOOKS", 10**6)
     monkeypatch.setattr(disk_arrays, "on_disk", on_disk)
     monkeypatch.setattr(machine, "available_memory", available_memory)
     states = [owner.empty(LEAST_FILE_BYTES) for _ in range(1 + 2 * has_memory)]
     assert owner.on_disk == (0 if has_memory else states[0].nbytes) and len(asked) <= 1
+    is_back.set()
+
+
+def test_a_host_that_needs_its_hung_disk_gives_up(monkeypatch):
+    is_back = threading.Event()
+    monkeypatch.setattr(memory, "HUNG_SECONDS", 0.01)
+    monkeypatch.setattr(disk_arrays, "on_disk", lambda *_: [is_back.wait(60)])
+    monkeypatch.setattr(machine, "available_memory", lambda: 0)
+    with pytest.raises(Unavailable, match="disk has not answered"):
+        Memory(0).empty(LEAST_FILE_BYTES)
     is_back.set()
 
 

@@ -30,7 +30,8 @@ class Overdue:
     def on_stacks(self, host: str, found: m.Stacks) -> None:
         if found.generation == self._tracker.plan.generation:
             for rank, stack in found.by_rank.items():
-                self._stacks[f"rank {rank} on host {host}"] = stack
+                process = f"process {rank}" if self._tracker.plan.fleet else f"rank {rank}"
+                self._stacks[f"{process} on host {host}"] = stack
             if self._since is not None and any(found.by_rank.values()):
                 self.busy_hosts.add(host)
 

@@ -46,6 +46,10 @@ class Replicas:
     def free(self) -> int:
         return sum(replica.leaf is None for replica in self._replicas)
 
+    def moving(self) -> set[TryId]:
+        """The tries whose passes have come to another parameter since the last call."""
+        return {each.leaf.id for each in self._replicas if each.has_moved() and each.leaf}
+
     def run(
         self,
         id: TryId,
@@ -161,6 +165,11 @@ class _Replica:
         self.summed: tuple[TryId, tuple[int, ...]] | None = None  # the leaves in its ranks' sum
         self.orders = 0
         self._names, self._reads = names, memory.reads.copy()
+        self._moves = 0
+
+    def has_moved(self) -> bool:
+        before, self._moves = self._moves, int(self._memory.reads.sum())
+        return self._moves != before
 
     def newly_read(self) -> set[str]:
         before, self._reads = self._reads, self._memory.reads.copy()
@@ -175,10 +184,14 @@ class _Replica:
         self._memory.counters.add(PAUSES, 2)  # which wakes paused ranks, and changes nothing else
 
     def serve(self) -> None:
-        while leaf := self.leaves.get():
+        while leaf := self._wait_for_a_leaf():
             for rank in self._memory.ranks:
                 rank.orders.send(leaf.order)
             self._loop.soon(partial(self._end, leaf, self._gather(leaf)))
+
+    def _wait_for_a_leaf(self) -> _Leaf | None:
+        """Its name keeps an idle thread out of a stall's report."""
+        return self.leaves.get()
 
     def _is_abandoned(self) -> bool:
         return self._memory.counters.get(ABANDONED) == self.orders

@@ -10,7 +10,7 @@ from contextlib import suppress
 import numpy as np
 
 from samebits.arithmetic.floats import Array
-from samebits.errors import Refused
+from samebits.errors import Refused, Unavailable
 from samebits.fleet.host.coded_sums import CodedSums
 from samebits.system import disk_arrays, local_disk, machine, pages, recycling
 from samebits.system.lost_pages import LostPages
@@ -21,6 +21,7 @@ LEAST_FILE_BYTES = 1 << 20
 DISK_SECONDS, STARVED_SECONDS, RETRY_SECONDS = 1.0, 30.0, 0.1
 # A disk that makes no file in so long is passed over, but only if memory has this much to spare.
 HUNG_SECONDS, SPARE_BYTES = 5.0, 1 << 30
+HUNG_LOOKS = 6  # after which a host that needs its disk gives up
 LEFT_BY_REBUILDS = 3 << 29  # of the machine's memory, when they borrow some beyond the budget
 PLAIN_TOTAL = 4  # bytes a value, in each open step
 CODED_TOTALS = 3  # in all open steps. One has about 1.1, and 2.3 in a run's first steps.
@@ -120,17 +121,25 @@ class Memory:
         return _counted(array, self._in_files)
 
     def _in_a_file(self, nbytes: int) -> Array | None:
-        """None if the disk hangs or spoils files, and memory can do without it."""
+        """None if the disk hangs or spoils files, and memory can do without it.
+
+        If memory can't, other hosts had better take this one's shards than wait.
+        """
         hangs = (overdue := self._overdue) and not overdue.done()
         if (hangs or not self.trusts_the_disk) and _fits_in_memory(nbytes):
             return None
         self._overdue = None
         made = local_disk.aside(lambda: disk_arrays.on_disk({0: (nbytes,)}, np.uint8)[0])
-        while wait([made], HUNG_SECONDS).not_done:
+        for _ in range(HUNG_LOOKS):
+            if wait([made], HUNG_SECONDS).done:
+                return made.result()
             if _fits_in_memory(nbytes):
                 self._overdue = made
                 return None
-        return made.result()
+        raise Unavailable(
+            f"This host's disk has not answered for {HUNG_LOOKS * HUNG_SECONDS:g} s, and its "
+            "memory has no room for its shards. Check the disk that TMPDIR is on."
+        )
 
     def _room(self) -> int:
         in_states = sum(self._in_memory.copy().values())

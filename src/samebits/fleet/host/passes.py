@@ -8,7 +8,7 @@ A parcel's first and last checks hash all of it, and any between only what was r
 import math
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -37,7 +37,7 @@ class _Pass:
     copy: int | None = None  # once it has begun
     gives_from: int = 0  # So many of its leaves give no pieces to the spot checks.
     began: float = 0.0  # its present leaf
-    closed_at: float | None = None  # when its try closed
+    closed_at: float | None = None  # when its try closed, or it last moved since
     made: int = 0  # values, in frames
     unchecked: int = 0  # values, in frames that no check has begun for
     checked: int = 0  # frames, for which one has
@@ -125,6 +125,13 @@ class Passes:
             )
             for (id, leaf), each in self._passes.items()
         )
+
+    def note_moves(self, moving: Collection[TryId]) -> None:
+        """A pass that gives no frame for long may yet be getting on."""
+        self.moves += bool(moving)
+        for each in self._running:
+            if each.closed_at is not None and each.parcel.id in moving:
+                each.closed_at = self._clock()
 
     def require_progress(self) -> None:
         """Other hosts take over a leaf that hangs, so none of them would ever notice."""

@@ -13,7 +13,6 @@ from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.host.disk_shares import DiskShares
 from samebits.fleet.host.early_differences import EarlyDifferences, keeps_early_differences
 from samebits.fleet.host.fetches import Fetches
-from samebits.fleet.host.held_requests import HeldRequests
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.owner import Owner
 from samebits.fleet.host.passes import Passes
@@ -74,7 +73,6 @@ class HostProcess:
         self._table = Table(Serial(), 0)
         self._moves, self._is_advancing = 0, False
         self._shape = shape
-        self._held = HeldRequests(loop)
         self._reports = Reports(loop, self._state, send)
         self._peers = peers.Peers(
             loop,
@@ -166,6 +164,7 @@ class HostProcess:
         self._reports.follow(self._table)
 
     def _state(self) -> Report:
+        self._passes.note_moves(self._replicas.moving())
         self._passes.require_progress()
         moves = self._passes.moves + self._copies.moves + self._owner.moves
         if moves != self._moves:
@@ -213,31 +212,18 @@ class HostProcess:
         elif isinstance(request, EarlyDifference):
             self._copies.keep(request, payload, host, partial(reply, Done(), ()))
         elif isinstance(request, FetchWeights):
-            self._held.serve(request, partial(self._give_weights, host, request, reply))
+            self._give_weights(host, request, reply)
         else:
             self._owner.on_request(host, request, payload, reply)
 
     def _ask_owner(self, request: FetchWeights, reply: Reply) -> None:
         self._owner.on_request(self._me, request, memoryview(b""), reply)
 
-    def _give_weights(self, host: str, request: FetchWeights, reply: Reply, is_last: bool) -> bool:
-        """Every host asks just after a commit, which the owner may not have heard of or applied."""
-        is_answered = True
+    def _give_weights(self, host: str, request: FetchWeights, reply: Reply) -> None:
+        """What this host lacks as an owner, its working copies may have."""
 
         def on_answer(message: Answer, buffers: Sequence[Buffer]) -> None:
-            nonlocal is_answered
-            if isinstance(message, Later) and self._copies.serve(request, reply):
-                return
-            if isinstance(message, Later) and self._will_have(request) and not is_last:
-                is_answered = False
-            else:
+            if not (isinstance(message, Later) and self._copies.serve(request, reply)):
                 reply(message, buffers)
 
         self._owner.on_request(host, request, memoryview(b""), on_answer)
-        return is_answered
-
-    def _will_have(self, request: FetchWeights) -> bool:
-        roster, commit = self._table.roster, self._table.commit
-        if not (roster and commit):
-            return False
-        return roster.owners[request.shard].host == self._me and abs(request.step) > commit.step

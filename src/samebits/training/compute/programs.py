@@ -127,6 +127,8 @@ class Programs:
         batch, size = held_out.whole_leaves(dataset, rows, self._spec.graph.leaf_rows)
         # With no gradients, nothing reads the padding even if it isn't finite.
         scorer = self._scorer(copy, size, self.extent_of(batch, size))
+        if self._reads and not wait:
+            wait = self._reads.note
         return held_out.totals(scorer.run(batch, wait, crossing), rows)
 
     def _scorer(self, copy: int, rows: int, extent: Extent | None) -> Scorer:
