@@ -1,6 +1,7 @@
 """Which jobs take the fleet's step. samebits decides that as each generation begins."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from functools import cache
 
@@ -13,6 +14,7 @@ from samebits.fleet.shape import Shape
 from samebits.job import Job
 from samebits.job.step_rows import RowReader
 from samebits.layout.layout import HostShape
+from samebits.optim.state_shards import shards_of
 from samebits.spec import Spec
 
 FEWEST_HOSTS = 2  # A lone host has no change to outlive.
@@ -22,6 +24,7 @@ FLOPS_A_VALUE = 6000  # of a leaf, for each value that it streams. Coding then a
 # restarts would. See journal/fleet-without-the-delay.md.
 SLOW_LEAVES_A_STEP = 16
 ON_THE_FLEETS_STEP = ", on the fleet's step"  # after a layout's description
+LEAST_SHARE = 256  # A joiner must hold one part in so many of the state, or one shard.
 _MEMORY_BITS = 7  # that count of a host's memory, so that hosts of one kind get one shape
 
 
@@ -36,21 +39,34 @@ def why_not(
     return "its dataset class has a fingerprint" if RowReader(job).is_stated else None
 
 
-def shapes_for(spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes) -> list[Shape | None]:
-    """Each host's, or None if it has too little memory."""
+def shapes_for(
+    spec: Spec, hosts: Sequence[HostShape], wishes: LayoutWishes, joiners: int = 0
+) -> list[Shape | None]:
+    """Each host's, or None if it has too little memory for an even share of the state.
+
+    With `joiners`, they are only those of the last so many hosts. Each of those gets the largest
+    share that it can hold, since the table keeps to every host's capacity.
+    """
+    most = max(min(len(shards_of(spec)), LEAST_SHARE), len(hosts)) if joiners else len(hosts)
 
     @cache
-    def shape_for(host: HostShape) -> Shape | None:
+    def as_one_of(count: int, host: HostShape) -> Shape | None:
         try:
-            return choose_shape(spec, host, wishes, len(hosts))
+            return choose_shape(spec, host, wishes, count)
         except NoMemory:
             return None
+
+    def shape_for(host: HostShape) -> Shape | None:
+        if as_one_of(len(hosts), host) or not as_one_of(most, host):
+            return as_one_of(len(hosts), host)
+        fewest = bisect_left(range(most), True, len(hosts), key=lambda n: bool(as_one_of(n, host)))
+        return as_one_of(fewest, host)
 
     def rounded(host: HostShape) -> HostShape:
         shift = max(host.memory.bit_length() - _MEMORY_BITS, 0)
         return replace(host, memory=host.memory >> shift << shift, zone="")
 
-    return [shape_for(rounded(host)) for host in hosts]
+    return [shape_for(rounded(host)) for host in hosts[-joiners:]]
 
 
 def obstacles_of(

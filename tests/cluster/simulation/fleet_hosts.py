@@ -71,6 +71,8 @@ class FleetRanks(Ranks):
 
     def reach(self, source, target):
         """Transfers need both ways, and only a host of the same fleet answers."""
+        if not target:  # The shard has no owner.
+            return None
         world, host = self.world, self.world.hosts[int(target[1:])]
         peer = host.ranks
         if not (isinstance(peer, FleetRanks) and peer.alive and peer.plan.fleet == self.plan.fleet):

@@ -47,8 +47,8 @@ class ToyPlanner:
     def held_out_rows(self):
         return {}
 
-    def shapes(self, hosts):
-        return [None if host.name in self.too_small else self.shape for host in hosts]
+    def shapes(self, hosts, joiners=0):
+        return [None if host.name in self.too_small else self.shape for host in hosts[-joiners:]]
 
 
 class FleetPromises(chains.ChainPromises):

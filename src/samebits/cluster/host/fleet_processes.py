@@ -79,6 +79,7 @@ class _HostMain:
         context, plan = self._context, self._context.plan
         kernels.configure(self._memory.shape.isa)
         selftest.check()
+        self._memory.tested.wait(0, self._memory.shape.ranks)  # Its first report vouches for all.
         context.activity.watch_traffic(self._loop, context.cluster.watchdog)
         listener = socket.socket(fileno=context.listener)
         self._host = HostProcess(

@@ -91,8 +91,8 @@ class Planner:
         graph, batches = job.spec.graph, self._settings().eval.batches
         return {x: held_out.rows_used(graph, rows, batches) for x, rows in job.scored_sets.items()}
 
-    def shapes(self, hosts: Sequence[Peer]) -> list[Shape | None]:
-        return choice.shapes_for(self.spec(), host_shapes(hosts), self._settings().layout)
+    def shapes(self, hosts: Sequence[Peer], joiners: int = 0) -> list[Shape | None]:
+        return choice.shapes_for(self.spec(), host_shapes(hosts), self._settings().layout, joiners)
 
     def _amended_job(self) -> Job | Failure:
         if not needs_change(self._job, amendments := self._amendments()):

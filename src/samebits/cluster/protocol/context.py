@@ -90,8 +90,11 @@ class FleetPlanner(Protocol):
     def held_out_rows(self) -> dict[str, int]:
         """How many rows a held-out pass uses of each of that job's `scored_sets`."""
 
-    def shapes(self, hosts: Sequence[Peer]) -> list[Shape | None]:
-        """Each host's as one of these, or None if it has too little memory."""
+    def shapes(self, hosts: Sequence[Peer], joiners: int = 0) -> list[Shape | None]:
+        """Each host's as one of these, or None if it has too little memory.
+
+        With `joiners`, only those of the last so many, which need no room for an even share.
+        """
 
 
 class Setup(Struct, frozen=True):

@@ -1,7 +1,8 @@
 """The failure policy: what one host reports is about that host, until other hosts confirm it.
 
 After a failure the ranks move round by one host, and the job tries again. A failure that follows
-a host gets that host quarantined. One that stays with the work, whoever does it, is the job's.
+a host gets that host quarantined. One that stays with the work is the job's, once it has reached
+one of the hosts that have served longest. In a fleet, the work moves round by itself.
 """
 
 from collections import Counter
@@ -63,7 +64,7 @@ class FailurePolicy:
         self.spares: Spares | None = None if self.damaged else Spares()
         self.missed_digest: Checkpoint | None = None  # in a fleet, which then checks every part
         self._cases: dict[tuple[str, object], Case] = {}
-        self._proven: set[str] = set()  # the hosts that made the last checkpoint
+        self._proven: set[str] = set()  # the hosts of the last checkpoint whose work is in any
         self._link_ends: set[str] = set()
         self._cut_off: list[str] = []  # left out for their links, since the job last trained
         self._cut_at: float | None = None  # when the first of those links failed
@@ -76,9 +77,11 @@ class FailurePolicy:
         """The hosts that made the last checkpoint, under another leader."""
         self._proven = set(savers)
 
-    def on_saved(self, workers: Collection[str]) -> None:
-        self._membership.note_first_save(set(workers) - self._proven)
-        self._proven, self._link_ends = set(workers), set()
+    def on_saved(self, workers: Collection[str], idle: Collection[str] = ()) -> None:
+        """The `idle` ones among the `workers` computed nothing of this checkpoint."""
+        proven = set(workers) - (set(idle) - self._proven)
+        self._membership.note_first_save(proven - self._proven)
+        self._proven, self._link_ends = proven, set()
         self._cut_off, self._cut_at = [], None
         self.spares = Spares()
         self._unsaved = 0
@@ -166,14 +169,19 @@ class FailurePolicy:
     def refuse_joiner(
         self, troubles: dict[str, m.Trouble], unloaded: Collection[str]
     ) -> Verdict | None:
-        """Dismisses a joiner that had a lasting error while it was still `unloaded`."""
-        for name, trouble in troubles.items():
-            lasting = trouble.kind == "error" and trouble.failure.exit_code != Unavailable.exit_code
-            if lasting and name in unloaded:
-                cause = f"host {name} could not join: {trouble.failure.text}"
-                self.on_failed_join(name, trouble.failure.text)
-                return Verdict(cause, dismissed={name: trouble.failure})
-        return None
+        """Dismisses the joiners that had a lasting error while they were still `unloaded`."""
+        refused = {
+            name: trouble.failure
+            for name, trouble in troubles.items()
+            if name in unloaded and trouble.kind == "error"
+            if trouble.failure.exit_code != Unavailable.exit_code
+        }
+        for name, failure in refused.items():
+            self.on_failed_join(name, failure.text)
+        if not refused:
+            return None
+        text = next(iter(refused.values())).text
+        return Verdict(f"{some(list(refused))} could not join: {text}", dismissed=refused)
 
     def patience(self, troubles: dict[str, m.Trouble]) -> float:
         """How long to wait for a second opinion, when only hosts that said so before say so."""
@@ -202,7 +210,8 @@ class FailurePolicy:
             return Verdict(cause + self._on_link(ends, plan, text))
         if trouble.kind == "paused":
             return Verdict(cause + self.on_absence(alike, text))
-        self._unsaved += 1
+        if not plan.fleet or troubles.keys() & {"", *self._seniors(plan)}:
+            self._unsaved += 1
         self.failed_generation = plan.generation
         if self._unsaved >= MOST_UNSAVED:
             text = f"{self._unsaved} generations failed without a save. The last time, {cause}."
@@ -221,7 +230,8 @@ class FailurePolicy:
         if not alike or lacked_rows:
             return Verdict(failure.text, failure if case.tries >= RULES[way[0]].tries else None)
         self.move_round()
-        if self._confirms(case, plan, alike, RULES[way[0]]) or self._has_spread(case, alike, way):
+        rule = RULES[way[0]]
+        if self._confirms(case, plan, alike, rule) or self._has_spread(case, plan, alike, rule):
             self.quarantine.acquit(case.witnesses.keys() | case.on_trial)
             return self._on_confirmed(case, plan, trouble, cause, state)
         return self._contain(case, plan, {name: troubles[name] for name in alike}, cause)
@@ -263,25 +273,36 @@ class FailurePolicy:
         if all(name in self.quarantine for name in names):  # No other jury could be found.
             hosts.difference_update(plan.sitting_out)
         hosts.update(plan.workers)  # One just lost has yet to agree.
-        trusted = self._is_trusted(case, rule, self._proven & hosts)
+        trusted = self._is_trusted(case, plan, rule, self._proven & hosts)
         agreed = case.witnesses.keys() >= hosts or (case.groups >= rule.groups and trusted)
         return agreed and case.tries >= rule.tries
 
-    def _is_trusted(self, case: Case, rule: Rule, proven: set[str]) -> bool:
-        """Newcomers can't outvote older hosts, even if some have helped with a checkpoint."""
-        witnesses = proven & case.witnesses.keys()
-        if not proven or len(witnesses) > rule.groups or (witnesses and rule.first_hand):
-            return True
-        members = self._membership.members
-        since = {name: members[name].pong.first_generation for name in proven & members.keys()}
-        return any(since.get(name, 0) <= min(since.values(), default=0) for name in witnesses)
+    def _is_trusted(self, case: Case, plan: GenerationPlan, rule: Rule, proven: set[str]) -> bool:
+        """Newcomers can't outvote older hosts, even if some have helped with a checkpoint.
 
-    def _has_spread(self, case: Case, names: list[str], way: tuple[str, int]) -> bool:
+        Each try in lockstep restarts all hosts, so one more proven witness is enough there.
+        """
+        witnesses = proven & case.witnesses.keys()
+        if rule.first_hand:
+            return bool(witnesses) or not proven
+        if not plan.fleet and (not proven or len(witnesses) > rule.groups):
+            return True
+        return not self._seniors(plan).isdisjoint(case.witnesses)
+
+    def _seniors(self, plan: GenerationPlan) -> set[str]:
+        """The hosts that have served longest, of the proven ones if there are any."""
+        pongs = {name: member.pong for name, member in self._membership.members.items()}
+        names = self._proven & pongs.keys() or pongs.keys() & plan.workers
+        first = min((pongs[name].admitted for name in names), default=0)
+        return {name for name in names if pongs[name].admitted == first}
+
+    def _has_spread(self, case: Case, plan: GenerationPlan, names: list[str], rule: Rule) -> bool:
         """Whether hosts that the job can't spare keep failing, and so do others when they move.
 
         If neighbours' work is bad, no two generations fail on wholly different hosts.
         """
-        rule = RULES[way[0]]
+        if plan.fleet:  # Its hosts have no places.
+            return False
         tries = max(rule.tries, FEWEST_PLACES)
         if not any(name in self.quarantine and case.witnesses[name] >= tries for name in names):
             return False
@@ -319,8 +340,10 @@ class FailurePolicy:
             self.quarantine.forgive(way, but=troubles)
         out = {name for name in troubles if self.quarantine.strike(name, way, rule.allowed)}
         if case.groups >= rule.groups and case.tries >= rule.tries:
-            case.on_trial.update(self._newcomers(plan))
-            out.update(self._newcomers(plan))
+            # So that the work comes to older hosts. In a fleet, no other host is ended for that.
+            on_trial = list(troubles) if plan.fleet else self._newcomers(plan)
+            case.on_trial.update(on_trial)
+            out.update(on_trial)
         return Verdict(cause + self.leave_out(sorted(out), text, self._cost(first)))
 
     def _judge_shared(

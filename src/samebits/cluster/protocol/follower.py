@@ -38,12 +38,12 @@ class Follower:
         self._trouble: m.Trouble | None = None
         self._plan: GenerationPlan | None = None
         self._fleet_plan: GenerationPlan | None = None  # that a fleet's processes here began with
-        self._led_at = 0.0  # when any leader was last heard
+        self._led_at = 0.0  # when a leader was last heard, or for a leaver one with a generation
         self._finding: m.Finding | None = None
         self.unlogged: m.Finding | None = None  # the same, until this host has heard of a void
         self._greeted = False
         self._term = "", 0.0  # the reason and the end of the last quarantine that was shown
-        self._first_generation = 0
+        self._first_generation = self._admitted = 0
         self._probe_at = 0.0
         self._outages = 0  # heartbeats of a leader that lacked the store
         self._touch_at = self._reached_until = self._write_seconds = 0.0
@@ -113,7 +113,8 @@ class Follower:
                     self._waited += self.silence
                 self._greet(message)
                 self._heard, self._ping = context.now, message
-                self._led_at = context.now
+                if message.generation or not self.leaving:
+                    self._led_at = context.now
                 context.silence_limit = message.silence_limit or context.timeout
                 self._warn_at = context.now + 2 * context.timeout
                 goes_on = self.fleet and self.fleet == message.orders.fleet
@@ -127,7 +128,8 @@ class Follower:
                 self._answer()
             case m.Challenge(proof) if proof != self._proving:
                 self._prove(proof)
-            case m.Begin(plan, given, amended):
+            case m.Begin(plan, given, amended, entries):
+                self._admitted = self._admitted or entries
                 context.adopt(given, amended)
                 context.terms = replace(context.terms, given=given)
                 self._begin(plan)
@@ -199,12 +201,9 @@ class Follower:
 
     def advance(self) -> None:
         context = self._context
-        silence = context.now - self._led_at if self.fleet else self.silence
-        is_alone = silence > context.timeout + 2 * context.beat
-        if is_alone and not self.fleet:
+        is_alone = not self.fleet and self.silence > context.timeout + 2 * context.beat
+        if is_alone:
             self.halt()
-        if self.fleet:  # Its shards are worth waiting out an election for.
-            is_alone = silence > max(self._leavers_patience, context.timeout + 2 * context.beat)
         if self.leaving and (is_alone or self._has_waited_out_its_notice()):
             context.finish(m.Outcome(self.step, self.saved, "stopped"))
         if self._has_ranks and context.now > self._probe_at and not context.asking("lease"):
@@ -220,16 +219,18 @@ class Follower:
             context.actions.append(Show(m.Notice(text)))
 
     def _has_waited_out_its_notice(self) -> bool:
-        """Whether the leader has lacked the store for as long as a leaver can wait.
+        """Whether a leaver has waited as long as it can, for a store or for a fleet's generation.
 
-        Ctrl-C sets no deadline, and a second one quits.
+        Its shards are worth an election. Ctrl-C waits for a store until a second one quits.
         """
-        context = self._context
-        if self._ping and self._ping.lacks_store and not self._interrupted:
+        context, ping = self._context, self._ping
+        if ping and ping.lacks_store and not self._interrupted:
             self._gives_up_at = min(self._gives_up_at, context.now + self._leavers_patience)
         else:
             self._gives_up_at = float("inf")
-        return context.now > self._gives_up_at
+        patience = max(self._leavers_patience, context.timeout + 2 * context.beat)
+        is_unled = bool(self.fleet) and context.now > self._led_at + patience
+        return is_unled or context.now > self._gives_up_at
 
     @property
     def _leavers_patience(self) -> float:
@@ -343,6 +344,7 @@ class Follower:
                 waited=self._waited,
                 finding=self._finding,
                 first_generation=self._first_generation,
+                admitted=self._admitted,
                 store_hangs=self._context.waited("lease") > self._probe_seconds,
                 reaches_store=reaches_store,
                 activity=self._activity,

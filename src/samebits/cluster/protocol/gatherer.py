@@ -1,5 +1,6 @@
 """Between generations: waits for hosts, chooses their layout, and logs the next generation."""
 
+import math
 from collections.abc import Callable, Collection
 from functools import partial
 
@@ -101,6 +102,7 @@ class Gatherer:
             self.donors = set()
         leavers = {pong.host.name for pong in self.survivors() if pong.leaving}
         if context.name in leavers:  # It hands over its shards under another leader.
+            context.left_out_until = math.inf  # so that even a host in quarantine leads first
             self._resign(self.cause, 0.0)
             return
         if not leavers and self._has_early_leavers():
@@ -152,7 +154,9 @@ class Gatherer:
                 self._ending.fail(self._admission.spec_mismatch(pongs))
         elif failure := self._admission.disagreement(self._log.state.amended_keys):
             self._on_disagreement(failure, needed)
-        elif len(pongs) < needed or len(older) > len(pongs) or (outnumbered and not self.yielded):
+        elif len(pongs) < needed:
+            self._do_without_more(pongs)
+        elif len(older) > len(pongs) or (outnumbered and not self.yielded):
             self.give_way(len(pongs))
         else:
             membership.losses.clear()
@@ -278,11 +282,23 @@ class Gatherer:
             for name in outvoted:
                 self._membership.dismiss(name, failure)
 
+    def _do_without_more(self, pongs: list[m.Pong]) -> None:
+        """No other hosts have come. One that has no step left waits for none, only to save again.
+
+        A fleet's processes do wait, since they have the state that is to be saved.
+        """
+        done = replace(self._setup, ends_on_an_increment=True)
+        if done.release(self._log.state, done.last_step) and not any(x.fleet for x in pongs):
+            self._context.setup = done
+        else:
+            self.give_way(len(pongs))
+
     def give_way(self, hosts: int) -> None:
         """Let go of the lease. Of several sides that do, the largest tries again first."""
         missing = len(self._membership.absent.keys() | self._membership.walled_off)
         cause = f"the leader {self._context.name} could reach only {hosts} of its hosts"
         hold = self._context.timeout * (0.5 + missing / (hosts + missing))
+        self._context.left_out_until = 0.0  # The hold is all that a host in quarantine need wait.
         self._resign(cause if missing else self.cause, hold)
 
     def _start(
@@ -308,7 +324,7 @@ class Gatherer:
                 self.start_at = context.now + context.beat
                 is_quiet = context.now - self._membership.last_arrival >= context.timeout
                 if is_quiet and not self.donors:  # The next leader would dismiss those.
-                    self.give_way(len(pongs))
+                    self._do_without_more(pongs)
             else:
                 self._ending.fail(placed)
             return
@@ -328,6 +344,9 @@ class Gatherer:
         offered = [pong.host for pong in pongs]
         self._policy.on_placed(offered, placed.hosts, wrong_hosts.in_doubt(offered, state))
         until = min(pong.until for pong in pongs if pong.host in placed.hosts)
+        if placed.fleet and not placed.fleet.shapes:  # The other members will join it.
+            untils = (member.pong.until for member in self._membership.members.values())
+            until = min([until, *(each for each in untils if each > state.saved)])
         known = *self._membership.members, *self._membership.absent, *(x.name for x in placed.hosts)
         out = self._policy.quarantine.entries(dict.fromkeys(known))
         skipped = max(0, self.last_generation - state.generation)
@@ -362,7 +381,8 @@ class Gatherer:
         def begin_with(past: tuple[dict[int, StepRecord], Times]) -> None:
             self._miscomputed.clear()
             self._policy.on_moved()
-            self._begin(begin, recheck or placed.fleet, *past)
+            logged = replace(begin, entries=self._log.state.entries)
+            self._begin(logged, recheck or placed.fleet, *past)
 
         def propose(past: tuple[dict[int, StepRecord], Times]) -> None:
             called = {pong.host.name for pong in self.survivors()}

@@ -259,6 +259,7 @@ class Pong(Struct, frozen=True, tag=True):
     finding: Finding | None = None
     store_hangs: bool = False
     first_generation: int = 0  # that it has been in
+    admitted: int = 0  # the `entries` of its first `Begin`, which are lower for a longer service
     reaches_store: bool = False
     activity: Activity = Activity()
     interrupted: bool = False  # if it is `leaving` for Ctrl-C, and so works through no notice
@@ -270,11 +271,15 @@ class Pong(Struct, frozen=True, tag=True):
 
 
 class Begin(Struct, frozen=True, tag=True):
-    """`given` has the job's settings, which a host keeps for when it leads. `amended` go first."""
+    """`given` has the job's settings, which a host keeps for when it leads. `amended` go first.
+
+    The log had so many `entries` once it named this host.
+    """
 
     plan: GenerationPlan
     given: dict[str, Any] = {}
     amended: dict[str, Any] = {}
+    entries: int = 0
 
 
 class Committed(Struct, frozen=True, tag=True):

@@ -106,6 +106,7 @@ class ComputeMemory:
         layout = Layout((shape.ranks,), shape.tp, (shape.threads,), 1, shape.recompute)
         (self.stage,) = stages_of(graph, layout)
         self.board = shared.WorkBoard(shape.ranks)
+        self.tested = shared.Counters(1)  # the ranks that have passed their self-tests
         trainable = [info for info in graph.parameters if info.trainable]
         frozen = [info for info in graph.parameters if not info.trainable]
         with self.board.recording():

@@ -70,6 +70,7 @@ class ComputeRank:
         os.nice(PASSES_NICENESS)
         kernels.configure(shape.isa, shape.threads)
         selftest.check()
+        memory.tested.add(0)
         self._job, self._copies, self._observer = job, memory.copies, observer(rank)
         replica, index = memory.replicas[rank // shape.tp], rank % shape.tp
         self._own, self._counters = replica.ranks[index], replica.counters

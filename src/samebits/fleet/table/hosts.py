@@ -24,7 +24,7 @@ class FleetHost(NamedTuple):
 
 @dataclass
 class HostView:
-    """Only a report that answers a table since the host `joined` counts."""
+    """Of one stay. Only a report that answers a table since the host `joined` counts."""
 
     host: FleetHost
     joined: Serial
@@ -32,6 +32,7 @@ class HostView:
     report: Report = field(default_factory=lambda: Report(0, Serial()))
     unseen_claims: list[Claim] = field(default_factory=list)
     told: Serial = field(default_factory=Serial)
+    had_a_table: bool = False  # of an earlier leader's, so that its tenures are of this stay
     leaf_seconds: float = 0.0  # of its last leaf
     mean_seconds: float = 0.0  # of its last few
 

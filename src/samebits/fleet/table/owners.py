@@ -31,6 +31,7 @@ class Load(NamedTuple):
 class Owners:
     """`of` has each shard's ownership. `handed` has the tenure that its donor had.
 
+    A tenure ends with its host's stay, and the shard then has no owner until it fits somewhere.
     No move takes a host past its entry in `capacities`, in values.
     """
 
@@ -57,42 +58,52 @@ class Owners:
             loads[host] = loads[host].plus(self._loads[shard])
         return loads
 
+    def renew(self, shard: int, host: str) -> None:
+        """Nothing that was said or sent in the shard's last tenure counts in the new one."""
+        self.of[shard] = Ownership(host, self._next_serial(), self.of[shard].donor)
+
     def replace_the_gone(
         self, staying: Cores, is_here: Callable[[str], bool], has_state: Callable[[int], bool]
     ) -> bool:
-        """Gives the largest such shard to the host that has least to acquire, and so on.
-
-        A commit waits for the slowest heir, and a hand-over that is cut short becomes a rebuild. So
-        all hosts share that work, even if a joiner owns less.
-
-        Returns False, and moves none, if some shard fits on no host.
-        """
+        """Finds heirs among the `staying`. Returns False, and moves none, if a shard has none."""
         for shard, owner in enumerate(self.of):
             if owner.donor and (has_state(shard) or not is_here(owner.donor)):
                 self.of[shard] = Ownership(owner.host, owner.tenure)
                 self.handed.pop(shard, None)
+            if owner.host and not is_here(owner.host):
+                self.renew(shard, "")
+        heirs = self.heirs(staying, has_state) if staying else {}
+        for shard, heir in (heirs or {}).items():
+            self._move(shard, heir, hands_over=has_state(shard))
+        return heirs is not None
+
+    def heirs(self, staying: Cores, has_state: Callable[[int], bool]) -> dict[int, str] | None:
+        """For the other hosts' shards, or None if one of those fits on no host.
+
+        The largest goes to the host that has least to acquire, and so on. A commit waits for the
+        slowest heir, and a hand-over that is cut short becomes a rebuild. So all hosts share that
+        work, even if a joiner owns less.
+        """
         orphans = [x for x in self._largest_first if self.of[x].host not in staying]
-        if not (orphans and staying):
-            return True
+        if not orphans:
+            return {}
         loads = self.loads()
         acquiring = self.loads(x for x in range(len(self.of)) if not has_state(x))
-        moves = []
+        heirs = {}
         for shard in orphans:
-            load, hands_over = self._loads[shard], is_here(self.of[shard].host) and has_state(shard)
+            load = self._loads[shard]
             burdens = [
                 (self._part(acquiring[x].plus(load)) / cores, self._part(loads[x]) / cores, x)
                 for x, cores in staying.items()
                 if self._fits(x, loads[x].plus(load))
             ]
             if not burdens:
-                return False
+                return None
             *_, heir = min(burdens)
             loads[heir] = loads[heir].plus(load)
             acquiring[heir] = acquiring[heir].plus(load)
-            moves.append((shard, heir, hands_over))
-        for move in moves:
-            self._move(*move)
-        return True
+            heirs[shard] = heir
+        return heirs
 
     def even_out(self, cores: Cores, can_move: Callable[[int], bool]) -> None:
         """Moves shards from the most loaded hosts, if that lowers the larger of the two loads.

@@ -1,7 +1,7 @@
 """The leader's table. Reports only update what it knows, and `advance` takes the next steps."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
@@ -130,8 +130,15 @@ class FleetTable:
         """A host that missed the takeover still has its shards, which saves their rebuilds."""
         for shard, owner in enumerate(self._taken_over):
             if owner.host == name and not self._status.has_state(shard):
-                heir = self._owners.of[shard]
-                self._owners.of[shard] = m.Ownership(name, self._next_serial(), heir.donor)
+                self._owners.renew(shard, name)
+
+    def has_room_without(self, names: Collection[str]) -> bool:
+        """Whether the other hosts that stay could hold all shards."""
+        able = {name: cores for name, cores in self._able_heirs().items() if name not in names}
+        if any(self._hosts[name].capacity is None for name in able):
+            return True
+        self._note_capacities()
+        return self._owners.heirs(able, self._status.has_state) is not None
 
     def on_report(self, name: str, report: m.Report, now: float) -> None:
         if not (name in self._hosts and self._hosts[name].take(report, now)):
@@ -143,6 +150,7 @@ class FleetTable:
                 self._saves.add(fact)
         if self._roll_call_until is not None:
             if report.roster:
+                self._hosts[name].had_a_table = True
                 self._owners.adopt(report.roster.owners)
             if report.commit:
                 self._steps.adopt(report.commit)
@@ -153,10 +161,11 @@ class FleetTable:
             has_all = all(host.has_reported for host in self._hosts.values())
             if not has_all and now < self._roll_call_until:
                 return
-            self._roll_call_until, self._taken_over = None, tuple(self._owners.of)
+            self._end_the_roll_call()
         self._place_shards()
         if self.lacks_room:
             self._whole, self._to_drop = None, {}
+            self._publish(self.until)
             return
         self._note_leaves(now)
         self.failure = self.failure or self._leaves.difference
@@ -264,23 +273,41 @@ class FleetTable:
         self._serial = self._serial._replace(number=self._serial.number + 1)
         return self._serial
 
+    def _end_the_roll_call(self) -> None:
+        """A host's processes may be newer than the last roster that any host has."""
+        self._roll_call_until, self._taken_over = None, tuple(self._owners.of)
+        for shard, owner in enumerate(self._taken_over):
+            if owner.host in self._hosts and not self._hosts[owner.host].had_a_table:
+                self._owners.renew(shard, owner.host)
+
+    def _paced_cores(self) -> dict[str, float]:
+        """Of the hosts that stay."""
+        paces, views = self._deadlines.paces.of, self._hosts.values()
+        return {x.name: x.host.cores * paces.get(x.name, 1) for x in views if not x.host.is_leaving}
+
+    def _able_heirs(self) -> dict[str, float]:
+        """A joiner has no pace yet, so the usual one is the best that counts.
+
+        Or any owner that was a little faster would inherit before a host that owns nothing.
+        """
+        return {x: min(n, self._hosts[x].host.cores) for x, n in self._paced_cores().items()}
+
+    def _note_capacities(self) -> None:
+        """The first loads are those that the hosts' shapes were chosen for."""
+        if any(owner.tenure != m.Serial() for owner in self._owners.of):
+            views = self._hosts.values()
+            self._owners.capacities = {x.name: x.capacity for x in views if x.capacity is not None}
+
     def _place_shards(self) -> None:
         """Loads are evened out just after a commit, when a move holds up the next one least."""
-        paces, views = self._deadlines.paces.of, self._hosts.values()
-        staying = {
-            x.name: x.host.cores * paces.get(x.name, 1) for x in views if not x.host.is_leaving
-        }
+        staying, able = self._paced_cores(), self._able_heirs()
         # A host that is still starting would hold up the commit.
         started = {name: n for name, n in staying.items() if self._hosts[name].has_reported}
         if not self.is_ready and not any(owner.host for owner in self._owners.of):
             started = staying
         owning = {owner.host for owner in self._owners.of}
-        # A joiner has no pace yet, so the usual one is the best that counts. Or any owner that was
-        # a little faster would inherit before a host that owns nothing.
-        able = {name: min(n, self._hosts[name].host.cores) for name, n in staying.items()}
         heirs = {name: n for name, n in able.items() if name in started or name in owning}
-        if any(owning):  # The first loads are those that the hosts' shapes were chosen for.
-            self._owners.capacities = {x.name: x.capacity for x in views if x.capacity is not None}
+        self._note_capacities()
         self.lacks_room = not any(
             self._owners.replace_the_gone(each, self._hosts.__contains__, self._status.has_state)
             for each in (heirs or able, able)

@@ -47,12 +47,9 @@ class Changes:
         self.accused: Collection[str] = ()  # the hostnames that the run has ever suspected
         self.last_loss = ""
         self.lacks_joiners = False  # whether the job needs a host that it can't take in
-        self._own_host_is_unfit = False
+        self._unfit: set[str] = set()  # members that were passed over, for a doubt or their memory
         self._leavers: set[str] = set()  # at work. To be killed is no fault of their machines'.
         self._troubled_at = 0.0
-        self._joiners: set[str] = set()  # that are new to the job, until they have begun
-        if len(new := self._newcomers(members.working)) < len(members.working):
-            self._joiners = new
         self._store_back_at = -math.inf
         self._stalls, self._stepped_at = Stalls(context, membership, tracker), tracker.stepped_at
 
@@ -65,9 +62,14 @@ class Changes:
     def _min_hosts(self) -> int:
         return self._context.setup.settings.cluster.min_hosts
 
-    @property
-    def _spare(self) -> int:
-        return len(self._members.working.keys() & self.staying) - self._min_hosts
+    def can_do_without(self, names: Collection[str] = ()) -> bool:
+        """Whether the other hosts that stay at work are enough, and have room for all shards."""
+        others = (self._members.working.keys() & self.staying).difference(names)
+        return len(others) >= self._min_hosts and self._tracker.table.has_room_without(names)
+
+    def cost_of_a_loss(self) -> float:
+        """In seconds of passes. A host's part of the open steps is done again."""
+        return OPEN_STEPS * self._tracker.table.seconds_of_passes()
 
     def tell_the_table(self) -> None:
         """If too few hosts stay, the job stops, and until then the leavers hand nothing over."""
@@ -112,13 +114,13 @@ class Changes:
     def _has_paid(self, name: str) -> bool:
         """Whether a lost host's stay gave more seconds of passes than its loss takes.
 
-        Its part of the open steps is done again, and its shards' rebuilds take about as long. The
-        other hosts have a step's passes to do in its silence, and then they wait.
+        Its shards' rebuilds take about as long as its passes. The other hosts have a step's passes
+        to do in its silence, and then they wait.
         """
         now, step = self._context.now, self._tracker.table.seconds_of_passes()
         silence = now - self._membership.silent_since.get(name, now)
         waits = max(silence - step, 0.0) * (len(self._members.working) - 1)
-        return self._tracker.seconds_given.get(name, 0.0) > OPEN_STEPS * step + waits
+        return self._tracker.seconds_given.get(name, 0.0) > self.cost_of_a_loss() + waits
 
     def has_heard_enough(self) -> bool:
         """Troubles that come close together are judged together, as if all had halted."""
@@ -130,8 +132,7 @@ class Changes:
         troubles, self.troubles = self.troubles | others, {}
         hosts = self._members.working.keys() | troubles
         plan = self._members.plan_with(self._tracker.plan_from_here, hosts)
-        refusal = self._policy.refuse_joiner(troubles, self._joiners)
-        self._joiners -= troubles.keys()
+        refusal = self._policy.refuse_joiner(troubles, self._members.on_trial)
         return refusal or self._policy.judge(plan, troubles, state)
 
     def release(self, state: RunState) -> None:
@@ -165,9 +166,11 @@ class Changes:
             return []  # Every owner stands still in an outage, and must then catch up.
         laggards = tracker.laggards() | flapping
         named = {x: why for x, why in laggards.items() if x in self._members.working}
-        names = list(named)[: max(self._spare, 0)]
-        for name in names:
-            reason = named[name]
+        names = []
+        for name, reason in named.items():
+            if not self.can_do_without([name]):
+                continue
+            names.append(name)
             term = self._policy.leave_out([name], f"it {reason}", round(tracker.longest_step))
             self._drop([name], f"host {name} {reason}{term}")
         self.tell_the_left_out(names)
@@ -179,9 +182,9 @@ class Changes:
         The next leader forgets who has failed, so this one stays if all others are in quarantine.
         """
         me, quarantine = self._context.name, self._policy.quarantine
-        if not (self._awaits_own_host() and me in quarantine and self._spare >= 0):
+        if not (self._awaits_own_host() and me in quarantine and self.can_do_without()):
             return False
-        return self._own_host_is_unfit or not all(x in quarantine for x in self._members.working)
+        return me in self._unfit or not all(x in quarantine for x in self._members.working)
 
     def _awaits_own_host(self) -> bool:
         """A leader's decisions are spot-checked through its own host's processes."""
@@ -192,26 +195,28 @@ class Changes:
         for out in self._policy.quarantine.entries(self._membership.members.keys() & names):
             self._membership.tell(out.name, m.LeftOut(out.reason, out.seconds))
 
-    def take_in_joiners(self, state: RunState) -> list[str]:
+    def take_in_joiners(self, state: RunState) -> list[m.Pong]:
         """Returns those that only another generation can take in."""
         context, members = self._context, self._members
-        self._joiners -= self._tracker.loaded
         members.joining = {
             name: stay for name, stay in members.joining.items() if name in self._membership.members
         }
-        for member in self._membership.members.values():
-            if self.may_take_back(member.pong):
-                members.take_back(member.pong.host)
-        if members.joining or context.asking("layout") or not (pongs := self._candidates()):
-            return []
-        if others := [x.host.name for x in pongs if self._needs_a_generation(x, state)]:
+        pongs = [member.pong for member in self._membership.members.values()]
+        late = [pong for pong in pongs if self.may_take_back(pong) and self._has_work(pong)]
+        is_busy = members.joining or late or context.asking("layout")
+        pongs = late + ([] if is_busy else self._candidates())
+        if others := [pong for pong in pongs if self._needs_a_generation(pong, state)]:
             return others
+        for pong in late:
+            members.take_back(pong.host)
+        if is_busy or not pongs:
+            return []
         joiners = [pong.host for pong in pongs]
         if not has_judges([*members.peers, *joiners], state):
             doubted = wrong_hosts.in_doubt(joiners, state)
             self._pass_over(doubted or joiners, doubted or joiners)
         elif planner := context.setup.fleet_planner:
-            choice = partial(planner.shapes, [*members.peers, *joiners])
+            choice = partial(planner.shapes, [*members.peers, *joiners], len(joiners))
             context.ask(ChooseLayout(choice), partial(self._on_shapes, joiners))
         return []
 
@@ -222,16 +227,13 @@ class Changes:
     def on_logged(self, change: Change, state: RunState) -> None:
         members, tracker = self._members, self._tracker
         members.on_logged(change)
-        tracker.strangers.difference_update(change.joiners)
-        tracker.strangers.update(
+        strangers = tracker.strangers.difference(change.joiners) | {
             name
             for name in change.joiners
             if change.stays[name].shape and not steps_of(state, [change.stays[name].peer.hostname])
-        )
-        tracker.strangers -= {
-            name
-            for name in tracker.strangers & members.working.keys()
-            if not members.is_alone_on_its_machine(name)
+        }
+        tracker.strangers = {
+            x for x in strangers if x in self.failed_idle or members.is_alone_on_its_machine(x)
         }
         tracker.plan = members.plan_with(tracker.plan, members.named)
         for name in change.joiners:
@@ -239,8 +241,8 @@ class Changes:
             tracker.time_kept.on_change()
             if not change.stays[name].shape:
                 tracker.table.give_back(name)
-        self._joiners |= self._newcomers(change.joiners)
-        self._forget_old_hosts()
+        self._unfit = (self._unfit & self._membership.members.keys()).difference(change.joiners)
+        self._stalls.forget_old_hosts()
         self.tell_the_table()
 
     def deadline_of(self, member: Member) -> float:
@@ -274,18 +276,6 @@ class Changes:
         grace = GRACE_STEPS * self._tracker.table.seconds_of_passes()
         return self._noticed_at(member) + min(grace, LONGEST_NOTICE)
 
-    def _forget_old_hosts(self) -> None:
-        """A fleet's generation can outlast thousands."""
-        tracker, known = self._tracker, self._membership.remembered
-        self._joiners.intersection_update(known)
-        tracker.strangers.intersection_update(known)
-        tracker.activities = {name: x for name, x in tracker.activities.items() if name in known}
-        self._stalls.forget_old_hosts()
-
-    def _newcomers(self, names: Collection[str]) -> set[str]:
-        members = self._membership.members
-        return {name for name in names if name in members and not members[name].pong.veteran}
-
     def _on_own_trouble(self, pong: m.Pong, trouble: m.Trouble) -> None:
         name = pong.host.name
         if self._tracker.has_failed_idle(pong):
@@ -300,8 +290,6 @@ class Changes:
         if not self.troubles:
             self._troubled_at = self._context.now
         self.troubles[name] = trouble
-        if name in self._tracker.loaded:
-            self._joiners.discard(name)
         self._drop([name], cause="")
 
     def _drop(self, names: Collection[str], cause: str, was_idle: bool = False) -> None:
@@ -319,32 +307,48 @@ class Changes:
         members, quarantine = self._membership.members, self._policy.quarantine
         idle = [name for name in self.staying if name not in self._members.working]
         names = [name for name in idle if name not in quarantine]
-        needed = max(-self._spare - len(names), 0)
-        names += [out.name for out in quarantine.entries(idle)[:needed]]
+        held = [out.name for out in quarantine.entries(idle)]
+        if held and not self.can_do_without():
+            missing = self._min_hosts - len(self.staying) + len(held)
+            if missing > 0:
+                names += held[:missing]
+            elif not names:  # Each that comes may bring the room that is lacking.
+                names = [name for name in held if name not in self._unfit][:1]
         if self._awaits_own_host() and not self.needs_another_leader():
             names += {self._context.name}.intersection(idle).difference(names)
         pongs = (members[name].pong for name in names if name not in self.troubles)
         able = (pong for pong in pongs if not self._tracker.has_failed_idle(pong))
-        return [pong for pong in able if not (pong.generation or pong.spec)]
+        return [x for x in able if self._has_work(x) and not (x.generation or x.spec)]
+
+    def _has_work(self, pong: m.Pong) -> bool:
+        """Once the job is stopping, a joiner is only of use if the last save lacks a host."""
+        tracker = self._tracker
+        if tracker.stopping:
+            return not self.can_do_without()
+        return pong.until >= min(tracker.reached + 1, tracker.plan.until)
 
     def _needs_a_generation(self, pong: m.Pong, state: RunState) -> bool:
-        """It ends earlier, or its machine has a doubt to lift or may sit on a recheck's jury."""
-        plan, hostname = self._tracker.plan, pong.host.hostname
-        is_new = all(host.hostname != hostname for host in plan.hosts)
-        bears_on_proof = self._context.setup.put_off or state.rechecks.owed_by([hostname])
-        return pong.until < plan.until or bool(is_new and bears_on_proof)
+        """The log has the step at which the first hosts end. A stop commits no more steps."""
+        ends_earlier = pong.until < self._tracker.plan.until
+        return not self._tracker.stopping and (ends_earlier or self.bears_on_proof(pong, state))
+
+    def bears_on_proof(self, pong: m.Pong, state: RunState) -> bool:
+        """Whether its machine is new, and has a doubt to lift or may sit on a recheck's jury."""
+        hostname = pong.host.hostname
+        is_new = all(host.hostname != hostname for host in self._tracker.plan.hosts)
+        return is_new and bool(self._context.setup.put_off or state.rechecks.owed_by([hostname]))
 
     def _on_shapes(self, joiners: list[Peer], shapes: list[Shape | None]) -> None:
-        pairs = list(zip(joiners, shapes[-len(joiners) :], strict=True))
+        pairs = list(zip(joiners, shapes, strict=True))
         self._pass_over([peer for peer, shape in pairs if not shape], doubted=[])
         for peer, shape in pairs:
             if shape:
                 self._members.joining[peer.name] = Stay(peer, shape.ranks, shape.threads, shape)
 
     def _pass_over(self, peers: list[Peer], doubted: list[Peer]) -> None:
-        were_needed = self._spare < 0 and any(x.name in self._policy.quarantine for x in peers)
-        self.lacks_joiners |= were_needed
-        self._own_host_is_unfit |= any(peer.name == self._context.name for peer in peers)
+        is_short = len(self._members.working.keys() & self.staying) < self._min_hosts
+        self.lacks_joiners |= is_short and any(x.name in self._policy.quarantine for x in peers)
+        self._unfit.update(peer.name for peer in peers)
         self._policy.on_placed(peers, (), doubted)
         self.tell_the_left_out([peer.name for peer in peers])
 

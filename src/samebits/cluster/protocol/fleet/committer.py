@@ -113,7 +113,7 @@ class FleetCommitter(BaseCommitter):
 
     def _on_increment(self) -> None:
         self.tracker.on_increment(committed_chain(self._log.state))
-        self._policy.on_saved(self.tracker.workers)
+        self._policy.on_saved(self.tracker.workers, self.tracker.idle)
         self._membership.absent.clear()  # The job has got on without them.
         self._look_at = self._context.now + 2 * self._context.beat
         news = m.Committed(self.tracker.plan.generation, self.tracker.orders)

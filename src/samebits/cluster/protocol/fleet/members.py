@@ -26,7 +26,10 @@ OPEN_STEPS = 2
 
 @dataclass
 class Stay:
-    """One host's time in the fleet. It has no `shape` if its processes ran before this leader."""
+    """One host's time in the fleet. It has no `shape` if its processes ran before this leader.
+
+    A host that is new to the job `is_on_trial` until it has started, which its first report shows.
+    """
 
     peer: Peer
     ranks: int
@@ -34,6 +37,7 @@ class Stay:
     shape: Shape | None = None
     begun_at_ping: int = 0  # Answers to later pings are of this stay.
     last_step: int = 0  # that it may have a part in, once it has gone
+    is_on_trial: bool = False
 
 
 class FleetMembers:
@@ -50,6 +54,9 @@ class FleetMembers:
             stay = Stay(peer, plan.ranks[at], threads, shape, last_step=plan.step + OPEN_STEPS)
             self._named[peer.name] = stay
         self.working = {name: stay for name, stay in self._named.items() if stay.peer.address}
+        if not all(map(self._is_new, self.working)):  # At a start, all are equal.
+            for name, stay in self.working.items():
+                stay.is_on_trial = self._is_new(name)
         self.joining: dict[str, Stay] = {}
         self._missed = self._named.keys() - self.working.keys()  # this leader's takeover
         self._causes: list[str] = []  # of the changes that the log lacks
@@ -57,6 +64,10 @@ class FleetMembers:
     @property
     def named(self) -> list[str]:
         return list(self._named)
+
+    @property
+    def on_trial(self) -> list[str]:
+        return [name for name, stay in self._named.items() if stay.is_on_trial]
 
     @property
     def peers(self) -> list[Peer]:
@@ -74,7 +85,8 @@ class FleetMembers:
         for name in names:
             stay = self.working[name]
             stay.begun_at_ping = self._context.pings
-            begin = replace(self._begin, plan=replace(plan, shape=stay.shape))
+            own = replace(plan, shape=stay.shape)
+            begin = replace(self._begin, plan=own, entries=self._context.entries)
             self._context.send(name, stay.peer.address, begin)
 
     def fresh_pong(self, name: str) -> m.Pong | None:
@@ -91,6 +103,10 @@ class FleetMembers:
     def take_back(self, peer: Peer) -> None:
         stay = self._named[peer.name]
         self.joining[peer.name] = Stay(peer, stay.ranks, stay.threads)
+
+    def _is_new(self, name: str) -> bool:
+        member = self._membership.members.get(name)
+        return bool(member and not member.pong.veteran)
 
     def is_alone_on_its_machine(self, name: str) -> bool:
         hostnames = {each: stay.peer.hostname for each, stay in self._named.items()}
@@ -144,7 +160,8 @@ class FleetMembers:
         for name in change.joiners:
             self.joining.pop(name, None)
             self._missed.discard(name)
-            self.working[name] = change.stays[name]
+            stay = self.working[name] = change.stays[name]
+            stay.is_on_trial = self._is_new(name)
 
     def _expired(self, step: int) -> list[str]:
         gone = (name for name in self._named if name not in self.working)

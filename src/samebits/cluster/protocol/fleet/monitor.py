@@ -1,5 +1,7 @@
 """Follows a fleet's generation for the leader: it sends the tables, and says when it ends."""
 
+from typing import NamedTuple
+
 from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
@@ -28,6 +30,14 @@ from samebits.trust.self_tests import FailedTest
 NO_ROOM = "the hosts that stay lack the memory and disk for all shards"
 
 
+class _Stop(NamedTuple):
+    """It is due once the step `after` is no longer the last. It lasts only while its cause does."""
+
+    cause: str
+    after: int
+    keeps_the_fleet: bool = True
+
+
 class FleetMonitor:
     """A generation that ends may leave its processes to the next, which then `keeps_the_fleet`.
 
@@ -54,7 +64,7 @@ class FleetMonitor:
         self._cause = f"some hosts were to train only until step {tracker.plan.until}"
         self._verdict: Verdict | None = None
         self._own_troubles: dict[str, m.Trouble] = {}
-        self._stop_after: int | None = None  # the step that was committed when a stop was wanted
+        self._stop: _Stop | None = None
         self._left: tuple[float, int] | None = None  # the time and step of this leader's notice
         self._tables_at = 0.0
         self._full_since: float | None = None  # while some shards fit on no host
@@ -74,6 +84,7 @@ class FleetMonitor:
 
     def on_report(self, host: str, report: Report) -> None:
         if self.running and host in self.members.working:
+            self.members.working[host].is_on_trial = False
             self.tracker.add(host, report)
 
     def on_members(self, change: Change, state: RunState) -> None:
@@ -133,9 +144,9 @@ class FleetMonitor:
             return
         changes.tell_the_table()
         if len(changes.staying) >= self._context.setup.settings.cluster.min_hosts:
-            self._go_on_with_others(state)
+            self._want(self._go_on_with_others(state))
         else:
-            self._stop_for_leavers()
+            self._want(self._stop_for_leavers())
         self._stop_if_due(state)
         tracker.advance()
         if self.running:
@@ -191,7 +202,7 @@ class FleetMonitor:
         membership, changes, peers = self._membership, self._changes, self.members.peers
         here, needed = len(membership.members), self._context.setup.settings.cluster.min_hosts
         if self.tracker.stopped:
-            self._end(self._cause, keeps_the_fleet=self._awaits_others())
+            self._end(self._cause, keeps_the_fleet=self._may_go_on(state))
         elif self._has_wrong_result() or changes.lacks_joiners:
             self._end(changes.last_loss or self._cause)
         elif not (peers and has_judges(peers, state)):
@@ -228,7 +239,7 @@ class FleetMonitor:
             self._own_troubles = dict.fromkeys(stuck or [""], trouble)
             self._end(trouble.failure.text)
 
-    def _go_on_with_others(self, state: RunState) -> None:
+    def _go_on_with_others(self, state: RunState) -> _Stop | None:
         context, changes, tracker = self._context, self._changes, self.tracker
         changes.release(state)
         is_laggard = context.name in changes.leave_out_laggards()
@@ -238,10 +249,15 @@ class FleetMonitor:
         if self._slow_leader.should_step_down() and not self.steps_down:
             self.steps_down = f"the leader {context.name} held up the job with slow commits"
             context.left_out_until = context.now + FIRST_TERM * context.timeout
-        if not tracker.stopping and (others := changes.take_in_joiners(state)):
-            self._stop_soon(f"{some(others)} joined")
+        others = changes.take_in_joiners(state)
         if (me := self._membership.members.get(context.name)) and me.pong.leaving:
             self._step_down_if_due(me)
+        if not others:
+            return None
+        keeps_the_fleet = not any(changes.bears_on_proof(pong, state) for pong in others)
+        at_once = keeps_the_fleet or not changes.can_do_without()
+        cause = f"{some([pong.host.name for pong in others])} joined"
+        return _Stop(cause, tracker.reached - at_once, keeps_the_fleet)
 
     def _step_down_if_due(self, me: Member) -> None:
         """An election holds up handovers, and has a step's files and a last save written again.
@@ -256,12 +272,15 @@ class FleetMonitor:
         if not is_early and (not is_busy or context.now >= self._changes.steps_down_by(me)):
             self.steps_down = f"the leader {context.name} is leaving"
 
-    def _awaits_others(self) -> bool:
-        """Whether some hosts stay, though too few. Their processes then wait with them."""
-        is_short = 0 < len(self._changes.staying) < self._context.setup.settings.cluster.min_hosts
-        return is_short and not self._has_wrong_result()
+    def _may_go_on(self, state: RunState) -> bool:
+        """Whether some hosts have steps left after a stop. If too few do, their processes wait."""
+        pongs = (self._membership.members[name].pong for name in self._changes.staying)
+        steps = self._context.setup.steps_in(state)
+        last = min(max((pong.until for pong in pongs), default=0), steps)
+        is_kept = self._stop.keeps_the_fleet if self._stop else self._cause != AMENDED
+        return is_kept and self.tracker.reached < last and not self._has_wrong_result()
 
-    def _stop_for_leavers(self) -> None:
+    def _stop_for_leavers(self) -> _Stop | None:
         """Every step is saved as it is committed, so a stop only asks whether another fits."""
         tracker, now = self.tracker, self._context.now
         leavers: dict[str, Member] = {
@@ -271,17 +290,19 @@ class FleetMonitor:
         deadline = min(map(self._changes.deadline_of, leavers.values()))
         is_awaited = any(member.pong.interrupted for member in leavers.values())
         if not tracker.ready or (now >= deadline and not is_awaited):
-            self._end(cause, keeps_the_fleet=self._awaits_others())
+            is_kept = bool(self._changes.staying) and not self._has_wrong_result()
+            self._end(cause, keeps_the_fleet=is_kept)
         elif is_awaited or tracker.step_ends_at > deadline:
-            self._stop_soon(cause, at_once=True)
+            return _Stop(cause, tracker.reached - 1)
         elif not all(works_through_notice(member.pong) for member in leavers.values()):
-            self._stop_soon(cause)
+            return _Stop(cause, tracker.reached)
+        return None
 
-    def _stop_soon(self, cause: str, at_once: bool = False) -> None:
-        """After the step under way, or else `at_once`."""
+    def _want(self, stop: _Stop | None) -> None:
+        if stop and self._stop:
+            stop = stop._replace(after=min(stop.after, self._stop.after))
         if not self.tracker.stopping:
-            self._cause, step = cause, self.tracker.reached - at_once
-            self._stop_after = step if self._stop_after is None else min(self._stop_after, step)
+            self._stop = stop
 
     def _stop_if_due(self, state: RunState) -> None:
         """A checkpoint at which an amendment begins is kept for good, so it is a full one."""
@@ -300,13 +321,16 @@ class FleetMonitor:
         elif tracker.reached >= last:
             if not (tracker.plan.saves_at_once and tracker.reached == tracker.plan.until):
                 self._end(self._cause)
-        elif self._stop_after is not None and tracker.reached > self._stop_after:
+        elif self._stop and tracker.reached > self._stop.after:
+            self._cause = self._stop.cause
             tracker.stop(in_full=is_overlong(tracker.chain) and not self._changes.staying)
 
     def _silence_limit(self) -> float:
-        """Less than the time-out only if the job can go on without a host."""
-        if self.tracker.chain and self._policy.spare_hosts(len(self.members.working)):
-            return self._membership.silence_limit.seconds(restart_cost=0.0)
+        """Less than the time-out only if the job can go on without the host heard longest ago."""
+        members, changes = self._membership.members, self._changes
+        quietest = min(self.members.working, key=lambda name: members[name].heard, default="")
+        if self.tracker.chain and changes.can_do_without([quietest]):
+            return self._membership.silence_limit.seconds(changes.cost_of_a_loss())
         return self._context.timeout
 
     def _count_time(self) -> None:

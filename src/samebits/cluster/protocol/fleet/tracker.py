@@ -83,6 +83,7 @@ class FleetTracker(Tracker):
         self.to_check: Checkpoint | None = None  # an increment that a stop is about to rely on
         self.computing: set[str] = set()  # the hosts that have had the weights of an open step
         self.strangers: set[str] = set()  # joiners on new machines, until their first report
+        self.idle: set[str] = set()  # the hosts with no leaf in the last step that was taken
         self.seconds_given: dict[str, float] = {}  # of passes that counted, in each host's stay
         self._saves: dict[int, _Save] = {}
         self._full_at = now
@@ -141,6 +142,7 @@ class FleetTracker(Tracker):
         self._reports.pop(host, None)
         self._able_at.pop(host, None)
         self._unfinished.pop(host, None)
+        self.activities.pop(host, None)
 
     def laggards(self) -> dict[str, str]:
         """The hosts to leave out, and why. Backups hide one whose ranks hang from the table.
@@ -195,6 +197,7 @@ class FleetTracker(Tracker):
             for name, seconds in zip(names, whole.record.compute, strict=False):
                 if name in self.loaded:
                     self.seconds_given[name] = self.seconds_given.get(name, 0.0) + seconds
+            self.idle = {x for x, rows in zip(names, whole.record.rows, strict=True) if not rows}
             self._replicas = {name: self._replicas.get(name, 1) for name in names}
             self.time_kept.replicas = list(self._replicas.values())
             self._on_whole(whole.record, None)
