@@ -141,7 +141,7 @@ def test_a_large_output_is_uploaded_in_parts(there):
 
 def test_a_failure_leaves_no_output_that_a_reader_would_take(there, monkeypatch):
     texts(1)
-    out, upload = f"{there.url}/c.npy", Remote.upload
+    out, write = f"{there.url}/c.npy", Remote.write
     samebits.prepare("in/*", out, seq=40)
     before = there.files()
     Path("in/1.jsonl").write_text("{")
@@ -152,12 +152,12 @@ def test_a_failure_leaves_no_output_that_a_reader_would_take(there, monkeypatch)
     def all_but_the_tokens(remote, *arguments, **options):
         if remote.name == "c.npy":
             raise Unavailable("cut off")
-        upload(remote, *arguments, **options)
+        return write(remote, *arguments, **options)
 
-    monkeypatch.setattr(Remote, "upload", all_but_the_tokens)
+    monkeypatch.setattr(Remote, "write", all_but_the_tokens)
     with pytest.raises(Unavailable):
         samebits.prepare("in/0.jsonl", out, seq=30, overwrite=True)
-    assert list(there.files()) == ["c.mask.npy"]
+    assert there.files() == before
 
 
 def test_an_output_that_came_meanwhile_stays(there):
@@ -300,11 +300,11 @@ def test_a_bucket_that_denies_writing_is_found_before_the_work(there, monkeypatc
     with pytest.raises(Refused, match="s3://absent"):
         samebits.prepare("a.txt", "s3://absent/c.npy", on_progress=pytest.fail)
     monkeypatch.setattr(bucket, "_FIRST_PATIENCE", 0)
-    backend = needs.module("samebits.store.backends.bucket").Bucket
+    backend = needs.module("samebits.store.backends.s3_uploads").Uploads
 
     def denied(*_):
         raise Rejected("It denied access")
 
-    monkeypatch.setattr(backend, "upload", denied)
+    monkeypatch.setattr(backend, "put", denied)
     with pytest.raises(Refused, match=f"Can't write {there.url}"):
         samebits.prepare("a.txt", f"{there.url}/c.npy", on_progress=pytest.fail)

@@ -1,5 +1,8 @@
 """An output in a bucket touches only its own keys, and is whole or absent."""
 
+import itertools
+import json
+import threading
 import uuid
 from pathlib import Path
 
@@ -7,7 +10,10 @@ import pytest
 
 import samebits
 from samebits import Refused
+from samebits.data import bucket, uploads
+from samebits.errors import SamebitsError, Throttled
 from tests import needs
+from tests.api.test_buckets_for_paths import TINY
 from tests.store.servers import minio  # noqa: F401
 
 pytestmark = pytest.mark.slow
@@ -34,10 +40,13 @@ class Lab:
     def put(self, key, data):
         self.client.put_object(Bucket=self.name, Key=key, Body=data)
 
-    def files(self):
-        listed = self.client.list_objects_v2(Bucket=self.name).get("Contents", [])
-        keys = [each["Key"] for each in listed]
-        return {x: self.client.get_object(Bucket=self.name, Key=x)["Body"].read() for x in keys}
+    def files(self, folder=""):
+        listed = self.client.list_objects_v2(Bucket=self.name, Prefix=folder).get("Contents", [])
+        found = {x["Key"]: self.client.get_object(Bucket=self.name, Key=x["Key"]) for x in listed}
+        return {key.removeprefix(folder): x["Body"].read() for key, x in found.items()}
+
+    def shown(self, folder):
+        return {name: data for name, data in self.files(folder).items() if name[0] != "."}
 
     def versions(self):
         listed = self.client.list_object_versions(Bucket=self.name).get("Versions", [])
@@ -50,6 +59,7 @@ def lab(minio, monkeypatch, tmp_path):  # noqa: F811
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
     Path("a.txt").write_text("Some words.")
     Path("b.txt").write_text("Other words, and more of them.")
+    monkeypatch.setattr(uploads, "_TURN", 0)
     return Lab(minio, monkeypatch)
 
 
@@ -69,3 +79,179 @@ def test_an_overwrite_leaves_earlier_versions(lab):
     samebits.prepare("b.txt", f"{lab.url}/c.npy", pack=True, overwrite=True)
     assert len(before) == 3 and before < lab.versions()
     assert list(lab.files()) == ["c.documents.npy", "c.npy"]
+
+
+class Killed(Exception):
+    """Stands for the end of a process, none of whose later requests is sent."""
+
+
+class Wire:
+    """Gives `rule` each request that changes the bucket, with its number and what sends it."""
+
+    def __init__(self, monkeypatch):
+        requests = needs.module("samebits.store.backends.s3_requests").Requests
+        self.rule, self._count, send = None, itertools.count(), requests._send
+
+        def sending(own, method, url, *rest):
+            if self.rule is None or method in ("GET", "HEAD"):
+                return send(own, method, url, *rest)
+            return self.rule(next(self._count), url, lambda: send(own, method, url, *rest))
+
+        monkeypatch.setattr(requests, "_send", sending)
+
+    def run(self, command, rule):
+        self.rule, self._count = rule, itertools.count()
+        try:
+            return command()
+        finally:
+            self.rule = None
+
+    def cuts(self, command, at):
+        """Whether the command got as far as that request, and so was killed."""
+
+        def rule(number, url, send):
+            if number >= at:
+                raise Killed
+            return send()
+
+        try:
+            self.run(command, rule)
+        except Killed:
+            return True
+        return False
+
+
+@pytest.fixture
+def wire(monkeypatch):
+    return Wire(monkeypatch)
+
+
+def here(folder):
+    return {path.name: path.read_bytes() for path in Path(folder).iterdir()}
+
+
+def prepare(text, folder, **options):
+    return samebits.prepare(text, f"{folder}/c.npy", seq=40, pack=True, **options)
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_the_same_line_mends_tokens_wherever_it_was_cut(lab, wire, overwrite):
+    prepare("a.txt", "old"), prepare("b.txt", "new")
+    old, new = here("old"), here("new")
+    for at in itertools.count():
+        if overwrite:
+            prepare("a.txt", f"{lab.url}/{at}")
+
+        def command(at=at):
+            prepare("b.txt", f"{lab.url}/{at}", overwrite=overwrite)
+
+        if not wire.cuts(command, at):
+            break
+        left = lab.shown(f"{at}/")
+        assert left in (old, new) or "c.npy" not in left
+        if left != new:
+            command()
+        assert lab.shown(f"{at}/") == new
+    assert at > 10 and lab.files(f"{at}/") == new
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_a_cut_export_leaves_a_whole_model_under_no_other_label(lab, wire, overwrite):
+    Path("tiny.toml").write_text(TINY)
+    samebits.train_reference("tiny.toml", "run")
+    samebits.export("run", "old", step=0), samebits.export("run", "new")
+    old, new = here("old"), here("new")
+    unlabelled = [{k: x[k] for k in x if k != "samebits.json"} for x in (old, new)]
+    for at in itertools.count():
+        if overwrite:
+            samebits.export("run", f"{lab.url}/{at}", step=0)
+
+        def command(at=at):
+            samebits.export("run", f"{lab.url}/{at}", overwrite=overwrite)
+
+        if not wire.cuts(command, at):
+            break
+        left = lab.shown(f"{at}/")
+        assert left in (old, new, *unlabelled) or not (overwrite or "config.json" in left)
+        if left != new:
+            command()
+        assert lab.shown(f"{at}/") == new
+    assert at > 10 and json.loads(new["samebits.json"])["steps"][0]["step"] == 2
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_of_two_commands_one_has_all_its_files_wherever_the_other_paused(lab, wire, overwrite):
+    prepare("a.txt", "a"), prepare("b.txt", "b")
+    for at in itertools.count():
+        folder, ended = f"{lab.url}/{at}", {}
+        if overwrite:
+            samebits.prepare("a.txt", f"{folder}/c.npy", seq=4, pack=True)
+
+        def command(text, folder=folder, ended=ended):
+            try:
+                ended[text] = prepare(f"{text}.txt", folder, overwrite=overwrite)
+            except SamebitsError:
+                ended[text] = None
+
+        def rule(number, url, send, at=at, command=command):
+            if number == at:
+                wire.rule = None
+                command("b")
+            return send()
+
+        wire.run(lambda command=command: command("a"), rule)
+        if "b" not in ended:
+            break
+        winners = [text for text, done in ended.items() if done]
+        assert len(winners) == 1 or overwrite
+        assert lab.shown(f"{at}/") in map(here, winners)
+    assert at > 10
+
+
+def test_a_write_whose_reply_is_lost_is_known_for_the_commands_own(lab, wire, monkeypatch):
+    monkeypatch.setattr(bucket, "sleep", lambda _: None)
+    prepare("a.txt", "old"), prepare("b.txt", "new")
+
+    def rule(number, url, send):
+        reply = send()
+        if number % 2 == 0:
+            raise TimeoutError
+        return reply
+
+    wire.run(lambda: prepare("a.txt", lab.url), rule)
+    assert lab.files() == here("old")
+    wire.run(lambda: prepare("b.txt", lab.url, overwrite=True), rule)
+    assert lab.files() == here("new")
+
+
+def test_a_request_that_gets_no_answer_is_sent_again(lab, wire, monkeypatch):
+    monkeypatch.setattr(bucket, "_TIMEOUT", 2)
+    lost, over = [], threading.Event()
+
+    def rule(number, url, send):
+        if url.endswith("/c.npy") and not lost:
+            lost.append(url)
+            over.wait()
+            raise TimeoutError
+        return send()
+
+    wire.run(lambda: samebits.prepare("a.txt", f"{lab.url}/c.npy"), rule)
+    over.set()
+    assert lost and list(lab.files()) == ["c.npy"]
+
+
+def test_a_throttled_part_is_sent_again_by_itself(lab, wire):
+    Path("big.txt").write_text("Some words of text.\n" * 900_000)
+    samebits.prepare("big.txt", "c.npy")
+    parts = []
+
+    def rule(number, url, send):
+        if "partNumber=" in url:
+            parts.append(part := url.partition("partNumber=")[2][0])
+            if part == "2" and parts.count(part) == 1:
+                raise Throttled("SlowDown")
+        return send()
+
+    wire.run(lambda: samebits.prepare("big.txt", f"{lab.url}/c.npy"), rule)
+    assert lab.files() == {"c.npy": Path("c.npy").read_bytes()}
+    assert sorted(parts) == ["1", "2", "2"]

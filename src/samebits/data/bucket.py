@@ -24,6 +24,7 @@ from samebits.system.signals import interruptible
 if TYPE_CHECKING:
     from samebits.store.backends.bucket import Bucket
     from samebits.store.backends.listings import Listed, Listing
+    from samebits.store.backends.s3_uploads import Uploads
 
 Answer = TypeVar("Answer")
 
@@ -80,7 +81,7 @@ class _Bucket:
             sleep(1)
 
     def without_listings(self) -> "_Bucket":
-        bucket = _Bucket(self.url, self._worked)
+        bucket = _Bucket(self.url, self._answered)
         bucket._client = self._client
         return bucket
 
@@ -165,10 +166,18 @@ class Remote:
         then, now = (each._bucket.listed(self._key) for each in (self, self.afresh()))
         return bool(then and now and (then.size, then.etag) == (now.size, now.etag))
 
-    def upload(self, path: Path, is_first: bool = False) -> None:
-        """A denial of the `first` request is final."""
-        patience = _FIRST_PATIENCE if is_first else _OUTAGE
-        self._bucket.ask(self._key, lambda x: x.upload(self._key, path), patience, "write")
+    def write(
+        self,
+        request: Callable[["Uploads", str], Answer],
+        is_first: bool = False,
+        patience: float | None = None,
+    ) -> Answer:
+        """One request of an upload, which is given this key. A denial of the first is final."""
+        if patience is None:
+            patience = _FIRST_PATIENCE if is_first else _OUTAGE
+        return self._bucket.ask(
+            self._key, lambda x: request(x.uploads, self._key), patience, "write"
+        )
 
     def unlink(self, is_first: bool = False) -> None:
         patience = _FIRST_PATIENCE if is_first else _OUTAGE
@@ -197,6 +206,10 @@ class Remote:
             return data
 
         return self._bucket.ask(self._key, request, patience)
+
+    def read_if_there(self, most: int) -> bytes | None:
+        """A small file as it is now, whatever a listing said."""
+        return self._bucket.ask(self._key, lambda x: x.read(self._key, most), _FIRST_PATIENCE)
 
     def read_patiently(self, start: int, stop: int) -> bytes:
         """`read`, of a file that has been read before, so that a failure or a denial may pass."""

@@ -27,7 +27,7 @@ from samebits.data.formats import (
     find_anywhere,
     mask_beside,
 )
-from samebits.data.outputs import destination, whole_output
+from samebits.data.outputs import destination, remains, whole_output
 from samebits.data.text.encoding import OtherKind, TokenPiece, joined, pieces
 from samebits.data.text.tokenizer import BYTES, Tokenizer, load_tokenizer, mark_of
 from samebits.errors import Refused
@@ -93,7 +93,7 @@ def prepare(
         if path.exists() and _is_among(path, every):
             raise Refused(f"{path} is one of the inputs. Choose another name for the output.")
         is_taken = os.path.lexists(path) if isinstance(path, Path) else path.exists()
-        if is_taken and not overwrite:
+        if is_taken and not overwrite and path not in remains(main):
             raise Refused(f"{path} exists. Choose another name, or pass --overwrite.")
         return path
 

@@ -16,6 +16,7 @@ from samebits.data.bucket import File, Remote, shared_listings
 from samebits.data.downloads import folder_on_disk
 from samebits.data.text.tokenizer import BYTES, find_tokenizer
 from samebits.data.text.tokenizer_hashes import lost_tokenizer
+from samebits.data.uploads import remains
 from samebits.errors import Refused, SamebitsError
 from samebits.interop.export.provenance import read_provenance
 from samebits.interop.hf import folder
@@ -46,19 +47,20 @@ def require_free(out: File, checkpoints: Sequence[Trained], overwrite: bool) -> 
 
 
 def _require_free_in_a_bucket(out: Remote, trained: Trained, overwrite: bool) -> None:
-    """A failure can't put a bucket's files back, so only those that can be made again may go."""
+    """A bucket can't swap files, so only those that can be made again may go."""
     if out.exists():
         raise Refused(f"{out} is a file. Name a folder to export to.")
-    if not out.glob("*"):
+    left = remains(out / folder.PROVENANCE)
+    if not (found := out.glob("*")):
         return
-    if not overwrite:
+    if not overwrite and not left.issuperset(found):
         raise Refused(f"{out} is not empty. Choose another folder, or pass --overwrite.")
     tables = *_model_tables(trained.sources), trained.sources.data
     named = (
         table.get(key, "") for table in tables for key in ("pretrained", "weights", "tokenizer")
     )
     is_input = any(f"{name}/".startswith(f"{out}/") for name in named)
-    if is_input or not _is_of_the_run(folder_on_disk(out, [folder.PROVENANCE]), trained):
+    if is_input or not (left or _is_of_the_run(folder_on_disk(out, [folder.PROVENANCE]), trained)):
         raise Refused(
             f"In a bucket, --overwrite replaces only an export of the same run, which the run "
             f"doesn't read. Delete what is in {out}, or export to another folder."

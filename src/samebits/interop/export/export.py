@@ -110,7 +110,12 @@ def export(
     config = folder.ADAPTER_CONFIG if adapter else folder.CONFIG
     main = config if config in extras else weights
     hashes = {name: blake3(content).hexdigest() for name, content in extras.items()}
-    with _removed_on_failure(place), whole_output(place / main, overwrite) as output:
+    # The provenance of these also says how to use the weights, which aren't whole without it.
+    label = None if contents.by_inputs or adapter else folder.PROVENANCE
+    with (
+        _removed_on_failure(place),
+        whole_output(place / main, overwrite, folder.PROVENANCE, label) as output,
+    ):
         file, hasher = output.open(place / weights), blake3()
         for piece in contents.encoded(dtype, on_progress):
             file.write(piece)

@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cache, cached_property, partial
-from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 import obstore
@@ -20,9 +19,10 @@ from obstore import exceptions
 
 from samebits.errors import Refused, Throttled
 from samebits.store.backends import aws, azure, minio, s3, s3_deletion
-from samebits.store.backends.failures import PAGE
+from samebits.store.backends.failures import NOT_STORED, PAGE
 from samebits.store.backends.listings import Listed, Listing, bare_etag
 from samebits.store.backends.s3_requests import CONNECT_SECONDS, Requests
+from samebits.store.backends.s3_uploads import Uploads
 
 if TYPE_CHECKING:
     from obstore import GetOptions, GetResult, ObjectMeta, PutResult
@@ -34,9 +34,7 @@ _MARKS = "cluster/settle"
 _PING = "cluster/ping"  # never exists
 _SETTLE_NAMES = 16  # some services allow only one write a second to a name
 _EXISTS = "<Code>(PreconditionFailed|ConditionNotMet|BlobAlreadyExists)<"
-_NOT_STORED = "Its upload was confirmed, as by a gateway's page, but it is not there"
 _SMALL_UPLOAD = 16 << 10  # bytes that take no time to send
-_LEAST_PART, _MOST_PARTS = 16 << 20, 10_000  # of an upload. S3 allows no more parts.
 _RACERS = 4
 _RACES = 40  # Two pools of one size showed in three races of four.
 _MOST_HASHED = 8 << 20  # bytes. For more, a request is quicker than an MD5.
@@ -56,8 +54,8 @@ _AT_ONCE: "BackoffConfig" = {
 class Bucket:
     """Creates an object with one `If-None-Match` request.
 
-    A run has no multipart uploads: they can't be conditional here, and a killed one leaves parts
-    that no listing shows. Shards are kept small enough for one request.
+    A run has no multipart uploads, since a killed one leaves parts that no listing shows.
+    Shards are kept small enough for one request.
 
     A gateway may answer any request with a page of its own, with status 200 and an ETag. So a reply
     counts only if it is what was asked for, and never because it came twice.
@@ -82,16 +80,10 @@ class Bucket:
         self._sync(name)
         return created
 
-    def upload(self, name: str, path: Path) -> None:
-        """A user's output, of any size, in the place of any object with its name."""
-        size = path.stat().st_size
-        part = max(_LEAST_PART, -(-size // _MOST_PARTS))
-        with self._translated():
-            reply = obstore.put(self._patient_client, name, path, chunk_size=part)
-        head = self._head(name)
-        if not (head and reply["e_tag"] and Listed(size, 0, reply["e_tag"]).is_of(head)):
-            raise OSError(_NOT_STORED)
-        self._sync(name)
+    @cached_property
+    def uploads(self) -> Uploads:
+        """For a user's outputs in S3, which may be of any size."""
+        return Uploads(self._send, self._sync)
 
     def settle(self, name: str) -> None:
         """MinIO acknowledges an object before the rename that shows it has reached the disk, and
@@ -128,7 +120,7 @@ class Bucket:
                 return
             tags.append(head["e_tag"] if head else None)
         if tags[0] == tags[1]:
-            raise OSError(_NOT_STORED)
+            raise OSError(NOT_STORED)
 
     def has_several_pools(self, folder: str) -> bool:
         """Whether two uploads that overlap can both be told that they made one object.
@@ -275,7 +267,19 @@ class Bucket:
         """A client's wait for an answer includes the transfer, so `_transfer` keeps the time."""
         return self._connect(max(self._timeout, _LONGEST_TRANSFER))
 
-    def _transfer(self, kind: str, request: Callable[[], Result]) -> Result:
+    @cached_property
+    def _patient_requests(self) -> Requests:
+        return Requests(self._requests.settings, _LONGEST_TRANSFER, _LONGEST_TRANSFER)
+
+    def _send(self, request: Callable[[Requests], Result], long_for: str | None = None) -> Result:
+        def send() -> Result:
+            with self._translated():
+                return request(self._patient_requests if long_for else self._requests)
+
+        # A user's keys may be good only for the output's folder.
+        return self._transfer("upload", send, f"{long_for}.ping") if long_for else send()
+
+    def _transfer(self, kind: str, request: Callable[[], Result], ping: str = _PING) -> Result:
         """An upload or a shard's read, which may queue for long, and then looks like a lost one.
 
         After each time-out, a small request shows whether the store can be reached. If it can, an
@@ -302,7 +306,7 @@ class Bucket:
                     if not (under_way := under_way - 1):
                         raise answer
                 return answer
-            self._head(_PING)  # Not the object itself, which MinIO locks during an upload.
+            self._head(ping)  # Not the object itself, which MinIO locks during an upload.
 
     def _put(self, client: "ObjectStore", name: str, data: bytes | memoryview) -> bool:
         with self._translated():
@@ -317,7 +321,7 @@ class Bucket:
                     raise OSError("It is said to exist, but is not there") from None
                 return False
         if not (_is_md5(reply["e_tag"], data) or _is_upload(self._head(name), reply, data)):
-            raise OSError(_NOT_STORED)
+            raise OSError(NOT_STORED)
         return True
 
     def _connect(self, wait: float) -> "ObjectStore":

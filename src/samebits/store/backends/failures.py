@@ -7,6 +7,7 @@ from samebits.errors import Rejected, Throttled
 from samebits.store.backends.backend import TooLarge
 
 PAGE = "A web page came in place of the store's reply, as from a gateway"
+NOT_STORED = "Its upload was confirmed, as by a gateway's page, but it is not there"
 
 # Several come with a status that usually means something else: Amazon's KMS and STS throttle with
 # 400, and Azure with 500. MinIO's SlowDownRead is left out, since a damaged object gets it too.

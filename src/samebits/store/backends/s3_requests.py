@@ -1,4 +1,4 @@
-"""The S3 requests that carry no file's bytes. obstore can't make them, or can't check the reply."""
+"""The S3 requests that obstore can't make, or whose replies it can't check."""
 
 import base64
 import hashlib
@@ -40,10 +40,13 @@ class Failed(Exception):
 
 
 class Requests:
-    """Requests to a bucket whose server may take `wait` seconds to answer."""
+    """Requests to a bucket whose server may take `wait` seconds to answer.
 
-    def __init__(self, settings: Settings, wait: float) -> None:
-        self.settings, self._wait = settings, wait
+    It may take `sending` seconds to accept a connection, and as many to take a request's body.
+    """
+
+    def __init__(self, settings: Settings, wait: float, sending: float = CONNECT_SECONDS) -> None:
+        self.settings, self._wait, self._sending = settings, wait, sending
 
     def key(self, name: str) -> str:
         return f"{self.settings.prefix}/{name}" if self.settings.prefix else name
@@ -52,11 +55,18 @@ class Requests:
         return key.removeprefix(self.key(""))
 
     def document(
-        self, root: str, method: str, query: Mapping[str, str], key: str = "", body: bytes = b""
+        self,
+        root: str,
+        method: str,
+        query: Mapping[str, str],
+        key: str = "",
+        body: bytes = b"",
+        headers: Mapping[str, str] = {},
     ) -> Element:
         """The reply, which must be an XML document of the kind `root`. Tags lose namespaces."""
+        reply = self.signed(method, key, query, body, headers)
         try:
-            document = ElementTree.fromstring(self._signed(method, key, query, body).data.strip())
+            document = ElementTree.fromstring(reply.data.strip())
         except ElementTree.ParseError:
             raise OSError(PAGE) from None
         for element in document.iter():
@@ -89,7 +99,7 @@ class Requests:
             places.append(place)
 
     def delete(self, key: str, query: Mapping[str, str]) -> None:
-        reply = self._signed("DELETE", key, query, b"")
+        reply = self.signed("DELETE", key, query)
         if reply.status != 204 and (reply.data or REQUEST_ID not in reply.headers):
             raise OSError(PAGE)
 
@@ -97,14 +107,19 @@ class Requests:
         """Whatever the endpoint answers for a page that needs no keys."""
         return self._send("GET", self.settings.endpoint + path, {}, b"")
 
-    def _signed(
-        self, method: str, key: str, query: Mapping[str, str], body: bytes
+    def signed(
+        self,
+        method: str,
+        key: str,
+        query: Mapping[str, str],
+        body: bytes = b"",
+        headers: Mapping[str, str] = {},
     ) -> "BaseHTTPResponse":
         from botocore.auth import S3SigV4Auth  # slow to import
         from botocore.awsrequest import AWSRequest
         from botocore.credentials import Credentials
 
-        settings, headers = self.settings, {}
+        settings, headers = self.settings, dict(headers)
         path = "/".join(filter(None, ["" if settings.is_virtual_host else settings.bucket, key]))
         url = f"{settings.endpoint}/{quote(path)}?{urlencode(query, quote_via=quote)}".rstrip("?")
         if settings.requester_pays:
@@ -149,7 +164,7 @@ class Requests:
         options = {
             "maxsize": _KEPT_CONNECTIONS,
             "retries": False,
-            "timeout": urllib3.Timeout(connect=CONNECT_SECONDS, read=self._wait),
+            "timeout": urllib3.Timeout(connect=self._sending, read=self._wait),
             "ssl_context": _trust() if endpoint.startswith("https") else None,
         }
         if not (proxy := _proxy_for(endpoint)):
