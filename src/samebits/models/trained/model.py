@@ -35,7 +35,9 @@ from samebits.store.checkpoints.masters import OnRead, open_masters
 from samebits.store.checkpoints.reading import (
     open_named,
     read_whole,
+    require_proven_start,
     require_still_proven,
+    warn_if_unknown,
     when_kept,
 )
 from samebits.store.log.held_out import HeldOut, held_out_at
@@ -75,7 +77,7 @@ class Trained:
     # Gives the graph of a published PyTorch model for other rows of tokens, or another precision.
     captured_for: Callable[[Mapping[str, Field], Train], Graph] | None = None
     # Raises if the log no longer vouches for the checkpoint. Readers call it before they answer.
-    require_proven: Callable[[], None] = lambda: None
+    require_proven: Callable[[], object] = lambda: None
 
     @staticmethod
     def from_run(
@@ -99,7 +101,9 @@ class Trained:
             amendments = log.state.amendments_before(1)  # They may have set the seed.
             spec, sources = log.spec_after(amendments), log.sources(amendments)
             start = Trained.at_start(run, spec, sources, starting or _published(spec, sources))
-            return dataclasses.replace(start, spec=spec.hash)
+            check_start = partial(require_proven_start, log.store)
+            warn_if_unknown(check_start())
+            return dataclasses.replace(start, spec=spec.hash, require_proven=check_start)
         if voided:
             checkpoint, masters = voided, open_masters(log, spec, voided, on_read)
         else:

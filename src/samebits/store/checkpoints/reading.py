@@ -140,6 +140,14 @@ def require_proven(log: RunLog, checkpoint: Checkpoint) -> Verdict:
     return verdict
 
 
+def require_proven_start(store: Store) -> Verdict:
+    """For a reader of step 0, which has the weights of any run that this one began from."""
+    verdict = verdict_on(store, settled_log(store).state, 0)
+    if verdict.doubt:
+        raise Refused(f"Step 0 of {store.url} is unproven: {verdict.doubt}")
+    return verdict
+
+
 def require_still_proven(store: Store, checkpoint: Checkpoint) -> None:
     """For a reader that has gone on reading since `read_whole`, just before it answers."""
     log = settled_log(store)

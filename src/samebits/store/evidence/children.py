@@ -218,7 +218,7 @@ def _authors_of(origin: Origin, child: Store) -> tuple[str, ...]:
     with suppress(SamebitsError):
         if is_in_the_same_store(origin.url, child.url):
             state = RunLog(parent := open_store(origin.url, _PATIENCE)).state
-            if any(each.digest == origin.digest for each in state.checkpoints):
+            if not origin.step or any(each.digest == origin.digest for each in state.checkpoints):
                 own = between(steps_of(state, [ANY_MACHINE]), 1, origin.step)
                 earlier = read_note(parent).authors if origin_of(parent, state) else ()
                 return tuple(sorted({*earlier, *(gap.machine for gap in own)} - {ANY_MACHINE}))

@@ -18,6 +18,7 @@ OBJECTIONS = "sources/notes/objections.json"
 class Origin(Struct, frozen=True):
     """The state after `step` of the run at `url`. Releases up to 0.5.0 may have no `digest`.
 
+    Nor has step 0, which only that run's own origin can have anything against.
     A user who has `accepted` it was warned that its run doesn't vouch for it.
     """
 
@@ -89,6 +90,6 @@ def origin_of(store: Store, state: RunState) -> Origin | None:
         return Origin(parent.url, parent.step, digest, parent.spec, start.descent, parent.by_folder)
     sources = read_sources(store, start)
     model = sources.model
-    if not model.get("weights_step"):
+    if "weights_step" not in model:
         return None
     return Origin(model["weights"], model["weights_step"], sources.weights_digest)

@@ -84,7 +84,9 @@ class ParentRun:
         self.state = self._log.state if self._log else last_good_state(self._history)
         if origin.spec and self.state.start and self.state.start.spec != origin.spec:
             raise Refused(f"{origin.url} holds another run now.")
-        self._digest = origin.digest or self._digest_at(read_record(child, 0).time)
+        self._digest = origin.digest or ""
+        if origin.step and not origin.digest:
+            self._digest = self._digest_at(read_record(child, 0).time)
         self._forgotten = [
             each
             for each in noted
@@ -96,6 +98,8 @@ class ParentRun:
         self._replays = RunState(rechecks=Rechecks(replays))
 
     def objections(self) -> Iterator[Objection]:
+        if not self._origin.step:
+            return
         shared, reason, _ = self._departed
         if reason and self._left_behind:
             yield self._objection(reason, self._left_behind)

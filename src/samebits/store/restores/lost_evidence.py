@@ -73,4 +73,4 @@ def delete_settled_evidence(store: Store, state: RunState) -> None:
 
 def began_from_a_run(store: Store, state: RunState) -> bool:
     sources = read_sources(store, state.start) if state.start and not state.origin else Sources()
-    return bool(state.origin or sources.model.get("weights_step"))
+    return bool(state.origin or "weights_step" in sources.model)
