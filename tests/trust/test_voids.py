@@ -101,7 +101,8 @@ def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, collected):
     assert samebits.replay(run, job=job, ranks=1).ok and samebits.verify(run).ok
 
 
-def test_a_void_deletes_only_the_checkpoints_that_nobody_chose_to_keep(job, tmp_path):
+def test_a_void_deletes_only_the_checkpoints_that_nobody_chose_to_keep(job, tmp_path, monkeypatch):
+    monkeypatch.setenv("NODE_NAME", "b")
     saving = {"checkpoint.every": 2, "checkpoint.keep_every": 4, "checkpoint.keep": 9}
     samebits.train_reference(job, tmp_path, overrides=saving)
     log = RunLog.open(tmp_path)
@@ -110,6 +111,7 @@ def test_a_void_deletes_only_the_checkpoints_that_nobody_chose_to_keep(job, tmp_
     void(log, 3, "b")
     collect_garbage(log.store, log.state)
     assert [step for step, found in files.items() if found[0].exists()] == [2, 4, 8, 12]
+    monkeypatch.setenv("NODE_NAME", "a")
     samebits.train_reference(job, tmp_path)
     assert {file: file.read_bytes() for file in before} == before
 

@@ -345,8 +345,12 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
 
 
 class Differed(Struct, frozen=True, tag=True):
-    """From a host to its own agent: a piece had two results. They number their `hosts` as here."""
+    """From a host to its own agent: a piece had two results. They number their `hosts` as here.
+
+    It comes `unsettled` before any third host is asked, and again with that one's result.
+    """
 
     generation: int
     hosts: tuple[Member, ...]
     difference: Difference
+    unsettled: bool = False

@@ -30,6 +30,7 @@ from samebits.trust.faults import Gap, joined, machine_of, share_cores
 from samebits.trust.rechecks import (
     ANY_MACHINE,
     LOGGED,
+    UNSETTLED,
     Agreement,
     Dispute,
     EarlierTry,
@@ -127,7 +128,9 @@ def _after_failed_test(state: RunState, test: FailedTest) -> RunState:
     new = suspicion_of(state, [test.host.hostname], test.cause)
     saved = not_rechecked(last_step_of(steps_of(state, new.suspects), test.step), state)
     doubt = _firm_doubt(state, test.step, _FAILED_A_TEST, new.suspects)  # It may pass its next.
-    if not test.idle:
+    if test.idle:  # It is accused all the same, since it may have trained this run's parent.
+        state = _with(state, [*_stored(state), new])
+    else:
         state = _plus(state, replace(new, steps=new.steps + saved))
     others = (
         each
@@ -321,10 +324,9 @@ def _with(state: RunState, stored: Iterable[Suspicion]) -> RunState:
     stored = list(stored)
     accused = state.rechecks.accused.copy()
     for each in stored:
-        names = (
-            () if each.disputed else each.suspects or (x.machine for x in each.steps if x.machine)
-        )
-        accused.update(dict.fromkeys(names, state.generation))
+        if not each.disputed and each.cause != UNSETTLED:
+            names = each.suspects or (gap.machine for gap in each.steps if gap.machine)
+            accused.update(dict.fromkeys(names, state.generation))
     rechecks = with_suspicions(state.rechecks, stored)
     return replace(state, rechecks=replace(rechecks, accused=accused))
 

@@ -88,6 +88,7 @@ class Finding(Struct, frozen=True):
     hosts: tuple[Suspect, ...]
     text: str
     at_start: bool = False  # if it was a self-test, and no step
+    unsettled: bool = False  # if its hosts had yet to ask a third
 
 
 class Fault(Struct, frozen=True):
@@ -317,6 +318,18 @@ class Checks(Struct, frozen=True, omit_defaults=True):
         for suspect in self.suspects:
             if suspect.confirmed == confirmed and suspect.means(name, hostname):
                 yield from islice((f for f in reversed(self.faults) if suspect in f.hosts), 1)
+
+    def answers_for(self, finding: Finding) -> bool:
+        """Whether voids since the finding have barred one of its hosts, or suspected as much."""
+        named = [
+            x for fault in self.faults if fault.ended >= finding.generation for x in fault.hosts
+        ]
+        verdicts = [
+            {each.confirmed for each in named if each.means(host.name, host.hostname)}
+            for host in finding.hosts
+        ]
+        is_barred = any(True in each for each in verdicts)
+        return is_barred or (all(verdicts) and not finding.hosts[0].confirmed)
 
     def in_words(self, after: int, last: int) -> str:
         """For a run whose own steps are `after` + 1 to `last`."""

@@ -189,7 +189,9 @@ class Leader:
             return
         if pong.spec and state.start:
             membership.dismiss(name, self._setup.refusal(self._setup.spec, pong.spec))
-        elif state.fault and pong.veteran and not was_member:  # The last leader may not have said.
+            return
+        self._referee.reported.hear(pong)
+        if state.fault and pong.veteran and not was_member:  # The last leader may not have said.
             membership.tell(name, wrong_hosts.notice_of(state.fault, state))
 
     def resign(self, cause: str, hold: float = 0.0, is_slow: bool = False) -> None:
@@ -226,6 +228,8 @@ class Leader:
         if may_write and self._referee.log_news(monitor.tracker if monitor else None):
             return
         membership.beat(*self._heartbeat)
+        if monitor and self._referee.has_unlogged_leaf(monitor.tracker):
+            return
         if committer:
             committer.advance()
         elif self._gatherer.fleet and not self._policy.has_failed_at(self._log.state.step):
@@ -240,6 +244,8 @@ class Leader:
             return
         if self.result:
             self._ending.linger()
+        elif monitor and monitor.tracker.difference:  # A roll call could outlast this leader.
+            self._review(monitor)
         elif all(membership.answered(name) or self._excused(name) for name in membership.members):
             if monitor:
                 self._review(monitor)

@@ -26,6 +26,7 @@ from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
+from samebits.cluster.protocol.reported import Reported
 from samebits.cluster.protocol.tracker import History, Tracker
 from samebits.compat.old_endings import evidence_in_the_ending
 from samebits.errors import Diverged, NonFinite, Refused
@@ -59,7 +60,8 @@ class Referee:
         self._policy, self._ending = policy, ending
         self._halt, self._voided = halt, voided
         self._failures_heard: set[tuple[str, int]] = set()  # of self-tests: host and generation
-        self.turns = Turns()
+        self.turns, self.reported = Turns(), Reported()
+        self._disputed: Tracker | None = None  # whose leaf with two results is in the log
         self._mended: tuple[Checkpoint, ...] | None = None  # until a recheck has lacked a start
         self._too_few: Jury | None = None  # the machines among which a recheck found no jury
         self._put_off(())
@@ -85,11 +87,17 @@ class Referee:
         if is_disputed and tracker and not isinstance(tracker, RecheckTracker):
             self._halt()  # A fork's replay has logged that.
             return True
-        finding = wrong_hosts.unrecorded(pongs, state)
+        finding = self.reported.finding(pongs, state)
         if tracker and not finding:
             finding = self_tests.witnessed(pongs, tracker.plan, tracker.loaded, state)
         if finding := finding or wrong_hosts.confirmed_difference(state):
             self._void(finding)
+        elif unsettled := self.reported.unsettled(state):
+            self._log.propose(unsettled, lambda: None, afresh=lambda: None)
+        elif total := self.reported.wrong_total(state):
+            self._dispute_total(*total, tracker, pongs)
+        elif isinstance(tracker, FleetTracker) and self.has_unlogged_leaf(tracker):
+            self._dispute_leaf(tracker)
         elif bar := wrong_hosts.singled_out(self._hosts, needed, state):
             self._halt()
             self._log.propose(bar, self._on_void, afresh=lambda: None)
@@ -105,6 +113,30 @@ class Referee:
         else:
             self._log_failed_test(pongs, tracker.plan.generation if tracker else 0)
         return self._log.busy
+
+    def has_unlogged_leaf(self, tracker: Tracker) -> bool:
+        """Whether a leaf has had two results. Only the hosts can show that to the next leader."""
+        failure = tracker.table.failure if isinstance(tracker, FleetTracker) else None
+        return isinstance(failure, DifferentSums) and tracker is not self._disputed
+
+    def _dispute_leaf(self, tracker: FleetTracker) -> None:
+        """Neither result is committed, but the wrong one's host may have spoiled earlier steps."""
+        state, self._disputed = self._log.state, tracker
+        redo = _redo_by(tracker.plan, state.step + 1, str(tracker.table.failure))
+        workers = state.current.workers if state.current else ()
+        self._act_on(rulings.Ruling(Redone(disputed=replace(redo, doubted=tuple(sorted(workers))))))
+
+    def _dispute_total(
+        self, owner: Peer, trouble: m.Trouble, tracker: Tracker | None, pongs: list[m.Pong]
+    ) -> None:
+        """A fleet that knows of the trouble ends by itself, and then meets the failure policy."""
+        fleet = tracker.plan.fleet if tracker else 0
+        if not (fleet and owner.name in wrong_results(fleet, pongs)):
+            self._halt()
+        step, place = self._log.state.step + 1, (owner.name, owner.hostname)
+        text = wrong_total(step, trouble.adds_wrongly)
+        dispute = Dispute(step, text, (place,), doubted=(owner.hostname,))
+        self._act_on(rulings.Ruling(Redone(disputed=dispute)))
 
     def _log_failed_test(self, pongs: list[m.Pong], generation: int) -> None:
         state, troubles = self._log.state, self_tests.miscomputed(pongs)
@@ -239,8 +271,6 @@ class Referee:
         elif step := self._not_finite_redo(tracker, verdict):
             self._policy.quarantine.acquit(plan.workers)  # Juries find which of them it was.
             self._act_on(self._judge(plan, None, step, rulings.not_finite(step)))
-        elif dispute := self._leaf_with_two_results(tracker):
-            self._act_on(rulings.Ruling(Redone(disputed=dispute)))
         else:
             return False
         return True
@@ -249,23 +279,6 @@ class Referee:
         reported = (member.pong.trouble for member in self._membership.members.values())
         troubles = filter(None, (*reported, tracker.trouble))
         return [each for each in troubles if each.generation == tracker.plan.generation]
-
-    def _leaf_with_two_results(self, tracker: Tracker) -> Dispute | None:
-        """Neither result is committed, but the wrong one's host may have spoiled earlier steps."""
-        plan, state = tracker.plan, self._log.state
-        failure = tracker.table.failure if isinstance(tracker, FleetTracker) else None
-        if isinstance(failure, DifferentSums) and state.current:
-            redo = _redo_by(plan, state.step + 1, str(failure))
-            return replace(redo, doubted=tuple(sorted(state.current.workers)))
-        pongs = [member.pong for member in self._membership.members.values()]
-        wrong = wrong_results(plan.fleet, pongs) if plan.fleet else {}
-        # A host that adds wrongly may have sent the frames that failed other owners' checks.
-        for name, trouble in sorted(wrong.items(), key=lambda each: not each[1].adds_wrongly):
-            if trouble.wrong_sums:
-                hostname = self._membership.members[name].pong.host.hostname
-                text = wrong_total(state.step + 1, trouble.adds_wrongly)
-                return Dispute(state.step + 1, text, ((name, hostname),), doubted=(hostname,))
-        return None
 
     def _not_finite_try(self, tracker: Tracker | None) -> Unproven | None:
         """The entry for a new step that was not finite. Its next try must not be either."""

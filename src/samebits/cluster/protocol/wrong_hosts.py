@@ -24,7 +24,9 @@ from samebits.trust.suspicions import not_rechecked
 JUDGES = 3  # hosts that it takes to tell which is wrong
 
 
-def finding_of(generation: int, hosts: Sequence[Peer], difference: Difference) -> m.Finding:
+def finding_of(
+    generation: int, hosts: Sequence[Peer], difference: Difference, unsettled: bool = False
+) -> m.Finding:
     wrong = difference.wrong
     results = [wrong] if wrong else [difference.original, difference.checker, difference.third]
     peers = list(dict.fromkeys(hosts[result.host] for result in results if result))
@@ -41,20 +43,22 @@ def finding_of(generation: int, hosts: Sequence[Peer], difference: Difference) -
         )
     else:
         text = f"In {piece}, {some([peer.name for peer in peers])} gave different results."
-        if len(peers) == JUDGES and len({r.machine for r in results if r}) == JUDGES - 1:
+        if unsettled:
+            text += " No third host has told which is wrong."
+        elif len(peers) == JUDGES and len({r.machine for r in results if r}) == JUDGES - 1:
             text += " They are on two machines, and it takes a third to tell which is wrong."
         elif len(peers) > 1:
             text += " There are too few hosts to tell which is wrong."
     others = [host for host in hosts if host not in peers]
     suspects = tuple(suspect_of(peer, others, confirmed=wrong is not None) for peer in peers)
-    return m.Finding(generation, difference.step, suspects, text)
+    return m.Finding(generation, difference.step, suspects, text, unsettled=unsettled)
 
 
-def unrecorded(pongs: Sequence[m.Pong], state: RunState) -> m.Finding | None:
-    """Hosts repeat a finding in every pong, so that it outlives a leader."""
-    recorded = {(f.generation, f.step) for f in state.checks.faults if f.hosts}
-    findings = (pong.finding for pong in pongs if pong.finding)
-    return next((f for f in findings if (f.generation, f.step) not in recorded), None)
+def finding_of_a_total(owner: Peer, trouble: m.Trouble, step: int) -> m.Finding:
+    """For the owner's machine to keep, in case no leader hears of its `trouble`."""
+    suspect = Suspect(owner.name, owner.hostname, trouble.adds_wrongly)
+    text = f"{wrong_total(step, trouble.adds_wrongly)} That owner was host {owner.name}."
+    return m.Finding(trouble.generation, step, (suspect,), text)
 
 
 def confirmed_difference(state: RunState) -> m.Finding | None:
@@ -78,9 +82,7 @@ def singled_out(hosts: Sequence[Peer], needed: int, state: RunState) -> Rewound 
             text = f"Host {peers[0].name} computes wrongly: {proof}."
             suspects = tuple(Suspect(peer.name, peer.hostname, True) for peer in peers)
             finding = m.Finding(state.generation, doubt.step, suspects, text)
-            own = not_rechecked(steps_of(state, [peer.hostname for peer in peers]), state)
-            unswept = between(own, min([state.step, *_marks(finding, state)]) + 1, state.step)
-            kept = min((gap.first - 1 for gap in unswept), default=state.step)
+            kept = _last_kept(finding, state.step, state)
             others = [host.hostname for host in hosts if host not in peers]
             stops = len(others) < needed and len(machines_in(others)) == 1
             return _void(finding, kept, stops, state)
@@ -134,15 +136,27 @@ def _marks(finding: m.Finding, state: RunState) -> list[int]:
     ]
 
 
+def _last_kept(finding: m.Finding, sound: int, state: RunState) -> int:
+    """A void begins at a step that one of its machines had a part in, and no recheck has proved.
+
+    That is the first after `sound`, or the first that awaits a sweep.
+    """
+    if not finding.hosts:
+        return sound
+    own = not_rechecked(steps_of(state, [host.hostname for host in finding.hosts]), state)
+    unswept = between(own, min([sound, *_marks(finding, state)]) + 1, state.step)
+    return min((gap.first - 1 for gap in unswept), default=state.step)
+
+
 def void_for_finding(finding: m.Finding, state: RunState, present: Iterable[Peer] = ()) -> Rewound:
     sound = finding.step - 1
     loaded = state.current.checkpoint if state.current else None
     if loaded and finding.hosts and finding.generation == state.generation and not finding.at_start:
         sound = max(sound, loaded.step)  # A recheck's steps are older, and were not committed.
-    stops = bool(finding.hosts) and not finding.hosts[0].confirmed
+    stops = bool(finding.hosts) and not (finding.hosts[0].confirmed or finding.unsettled)
     if stops and _has_idle_judges(finding, state, present):
         stops = False
-    return _void(finding, min([sound, *_marks(finding, state)]), stops, state)
+    return _void(finding, _last_kept(finding, sound, state), stops, state)
 
 
 def _has_idle_judges(finding: m.Finding, state: RunState, present: Iterable[Peer]) -> bool:

@@ -1,4 +1,4 @@
-"""Keeps a spot check's finding on this machine until the log has it.
+"""Keeps a finding of a wrong result on this machine until the log has it.
 
 The store may be down until the job has ended. The next start on any of its machines then logs it.
 """
@@ -52,7 +52,8 @@ def unlogged_findings(store: Store, state: RunState) -> list[tuple[Path, Finding
         except (OSError, msgspec.DecodeError):  # Its host may be writing or deleting it.
             continue
         accused = min(state.rechecks.accused.get(host.hostname, 0) for host in finding.hosts)
-        if accused < finding.generation <= state.generation and _was_made_in(store, finding):
+        is_new = accused < finding.generation <= state.generation
+        if is_new and not state.checks.answers_for(finding) and _was_made_in(store, finding):
             found.append((path, finding))
     return found
 
