@@ -16,7 +16,7 @@ from tests.cluster.protocol.fleet.scenes import (
 )
 from tests.cluster.protocol.fleet.test_changes import notices
 from tests.cluster.protocol.fleet.test_generations import saves
-from tests.cluster.simulation import schedules
+from tests.cluster.simulation import full_fleets, schedules
 from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.fleet_hosts import toy_shards
 from tests.cluster.simulation.scenes import TIMEOUT, errors, members, names
@@ -195,3 +195,14 @@ def test_a_leaver_ends_in_its_notice_though_only_a_host_in_quarantine_could_lead
     world.fleet_planner.too_small.clear()
     assert world.run(20, lambda: leaver.result)
     go_on(world, 2, seconds=4 * TIMEOUT)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first", range(0, 200, 25))
+def test_no_sound_host_ends_and_steps_go_on_with_full_memory_and_bad_newcomers(first):
+    for seed in range(first, first + 25):
+        try:
+            full_fleets.run(full_fleets.make_world(seed))
+        except Exception as error:
+            error.add_note(f"To see it: python -m {full_fleets.__name__} {seed}")
+            raise
