@@ -100,6 +100,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     separate_shuffles: bool = False  # whether a source's name is part of its shuffle's key
     uncapped_sums: bool = False  # whether a step whose integer sums saturate is computed again
     needs_weight: bool = False  # whether a batch without weight would lose the loss's penalty
+    judged_sums: bool = False  # whether one parameter's noisy sums get their step a second try
 
     def __post_init__(self) -> None:
         if self.train.delay and self.optimizer.kind != "muon":

@@ -57,6 +57,7 @@ def kept_flaws(stored: Spec, retraced: Graph, sources: Sources) -> str | None:
     exposed = {
         "integer sums that can be biased": graph.integer_sums and not stored.unbiased_sums,
         "integer sums that cap a burst": graph.integer_sums and not stored.uncapped_sums,
+        "integer sums that can be noise": graph.integer_sums and not stored.judged_sums,
         "a softmax that gives 0 under 3e-17, or layers' earlier roles": mended.rules > graph.rules,
         "an earlier form of its routers": balances and retraced.nodes != graph.nodes,
         "LoRA on other layers than its patterns now mean": stored.lora and trained[0] != trained[1],

@@ -14,7 +14,7 @@ from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
 from samebits.fleet import hashes
 from samebits.fleet.messages import Conclusion, LeafResult, NamedSums, Summed
-from samebits.optim import clipping, optimizer, quanta, schedules
+from samebits.optim import clipping, noise, optimizer, quanta, schedules
 from samebits.optim.optimizer import Decision
 from samebits.optim.state_shards import StateShard
 from samebits.results import metrics, worst_rows
@@ -97,7 +97,8 @@ def _summary(
         peaks[name] = max(peaks.get(name, 0.0), each.peak)
         coarsest[name] = max(coarsest.get(name, 0.0), each.coarsest)
     saturated = quanta.flagged(flags, quanta.SATURATED)
-    return quanta.Summary(attempt, saturated, quanta.term_peaks(flags), coarsest, peaks)
+    noises = noise.add_by_name((shards[each.shard].info.name, each.noise) for each in summed)
+    return quanta.Summary(attempt, saturated, quanta.term_peaks(flags), coarsest, peaks, noises)
 
 
 def _exact(decimal: str | None) -> int | None:

@@ -10,6 +10,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from samebits.optim.optimizer import Decision
+from samebits.optim.noise import Noise
 from samebits.optim.quanta import Try
 from samebits.results.spot_checks import Difference, Turns
 from samebits.results.worst_rows import Worst
@@ -241,6 +242,7 @@ class Summed(_OfShard, frozen=True):
     coarsest: float
     flags: int
     named: NamedSums = {}
+    noise: Noise = Noise()
 
 
 class Stored(_OfShard, frozen=True):

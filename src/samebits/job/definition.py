@@ -137,6 +137,7 @@ class Job:
             median_quanta=self.graph.integer_sums,
             unbiased_sums=self.graph.integer_sums,
             uncapped_sums=self.graph.integer_sums,
+            judged_sums=self.graph.integer_sums,
             needs_weight=isinstance(model, Imported) and model.needs_weight,
         )
         self.hold_out(held_out_sets or {})

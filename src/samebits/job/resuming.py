@@ -17,6 +17,7 @@ _RULES = (
     "separate_shuffles",
     "uncapped_sums",
     "needs_weight",
+    "judged_sums",
 )
 _WAY_ON = (
     "If you edited the model, undo that, or fork the run. After an upgrade, the same code may be "

@@ -3,7 +3,7 @@
 A term is one leaf's gradient from one use of a parameter. It is rounded to whole multiples of a
 quantum, one for each row of the parameter.
 Sums of integers are exact, so they are the same in any order. A quantum follows the size of its
-row's last gradient. If the terms are far larger or smaller than that, the step is computed again.
+row's last gradient. If the terms saturate, or a sum is too noisy, the step is computed again.
 """
 
 import math
@@ -18,6 +18,8 @@ from samebits.arithmetic import kernels, random
 from samebits.arithmetic.floats import F32, Array
 from samebits.compat.fixed_offsets import fixed_places
 from samebits.graph.graph import Graph
+from samebits.optim.clipping import UNITS
+from samebits.optim.noise import Noise
 from samebits.spec import Spec
 
 SATURATED, NOT_FINITE, LARGEST = 1, 2, 0x7F800000  # the flags of `kernels.add_rounded`
@@ -32,6 +34,8 @@ _UNKNOWN = 2.0**-13  # of the largest term, for a row whose size no sum has show
 _AGREEING = 2.0**-4  # of the largest term, at most, though terms that agree have a large sum
 _RESTING = 2.0**-8  # of the largest term: a row of zeros falls no further
 _COARSEST = 2  # times the smallest term that AdamW remembers, whose weight then moves at 85% pace
+_NOISIEST = 3  # A gradient's norm must be this many times its error's.
+_IMPROVABLE = 2.0**-10  # of the largest term: a second try's quanta are then 8 times finer
 _MOST_TERMS = 2**14  # The floor alone is then up to a thousandth of the largest term.
 
 Peaks = Mapping[str, float]  # the largest magnitude for each parameter
@@ -40,7 +44,7 @@ Peaks = Mapping[str, float]  # the largest magnitude for each parameter
 class Try(NamedTuple):
     """One computation of a step. Its quanta are the state's, raised to any parameter's floor.
 
-    If it begins `afresh`, every row has its parameter's floor.
+    If it begins `afresh`, every row of a parameter with a floor has that floor.
     """
 
     number: int = 1
@@ -64,6 +68,7 @@ class Summary(NamedTuple):
     terms: Peaks  # as `term_peaks` gives them. They don't depend on the quanta.
     coarsest: Peaks  # of the try's quanta
     peaks: Mapping[str, float] = {}  # of the sums, which only an earlier spec reads
+    noise: Mapping[str, Noise] = {}
 
 
 def flagged(flags: Mapping[str, int], flag: int) -> frozenset[str]:
@@ -159,20 +164,42 @@ def next_try(spec: Spec, step: int, summary: Summary) -> Try | None:
     graph, terms = spec.graph, summary.terms
     if not spec.uncapped_sums or summary.attempt.number > 1 or math.inf in terms.values():
         return None
-    if measures(spec, step) or _is_too_coarse(graph, summary):
+    if measures(spec, step) or (not spec.judged_sums and _is_too_coarse(graph, summary)):
         floors = {name: bounded(terms.get(name, 0) * _UNKNOWN) for name in caps(graph)}
         return Try(2, floors | dict.fromkeys(graph.router_biases, 1.0), afresh=True)
+    if spec.judged_sums and (noisy := _too_noisy(spec, step, summary)):
+        names = sorted(noisy | summary.saturated)
+        return Try(2, {name: bounded(terms[name] * _UNKNOWN) for name in names}, afresh=True)
     if not summary.saturated:
         return None
     limits = caps(graph)
     return Try(2, {name: _floor(terms[name], limits[name]) for name in sorted(summary.saturated)})
 
 
-def _is_too_coarse(graph: Graph, summary: Summary) -> bool:
-    """Whether some quantum is over every term of the model, so that the gradient is mostly noise.
+def _too_noisy(spec: Spec, step: int, summary: Summary) -> set[str]:
+    """The parameters whose gradients err by far more than usual, and needn't."""
+    counts, noisy = term_counts(spec, step), set()
+    for name in summary.terms.keys() - spec.graph.router_biases.keys():
+        term, coarsest = summary.terms[name], summary.coarsest[name]
+        if coarsest <= bounded(term * _IMPROVABLE):
+            continue
+        gradient, error = map(int, summary.noise.get(name, Noise()))
+        # A few values' terms often cancel by chance, so they are held to the size of a usual sum.
+        usual = int(term * term * UNITS) * counts[name] // 16
+        if coarsest > term or error * _NOISIEST**2 > max(gradient, usual):
+            noisy.add(name)
+    return noisy
 
-    One small parameter's terms can be under its quanta by chance, which is not worth a try.
-    """
+
+def term_counts(spec: Spec, step: int) -> dict[str, int]:
+    """How many terms each parameter's sums have in a step."""
+    uses = Counter(use.parameter for use in spec.graph.uses)
+    leaves = spec.leaves(step)
+    return {name: count * leaves for name, count in uses.items()}
+
+
+def _is_too_coarse(graph: Graph, summary: Summary) -> bool:
+    """For a spec without `judged_sums`: whether some quantum is over every term of the model."""
     names = summary.terms.keys() - graph.router_biases.keys()
     largest = max([LEAST, *(summary.terms[name] for name in names)])
     return any(summary.coarsest[name] > largest for name in names)

@@ -7,7 +7,7 @@ import numpy as np
 
 from samebits.arithmetic import kernels
 from samebits.compat import capped_quanta
-from samebits.optim import quanta
+from samebits.optim import noise, quanta
 from samebits.optim.optimizer import Floats
 from samebits.reference.plain.interpreter import Take
 from samebits.spec import Spec
@@ -42,6 +42,7 @@ class IntegerSums:
         self._attempt = attempt
         self._sizes = {name: attempt.quanta(name, each) for name, each in sizes.items()}
         self._caps, self._offsets = quanta.caps(graph), quanta.Offsets(spec, step)
+        self._counts = quanta.term_counts(spec, step)
         shapes = {info.name: info.shape for info in graph.parameters}
         self._sums = zeros({name: shapes[name] for name in self._caps}, np.int32)
         self._flags = {name: np.zeros(shapes[name][0], np.int32) for name in self._caps}
@@ -57,7 +58,15 @@ class IntegerSums:
         flags = {name: quanta.merged(rows) for name, rows in self._flags.items()}
         saturated = quanta.flagged(flags, quanta.SATURATED)
         coarsest = {name: float(each.max()) for name, each in self._sizes.items()}
-        return quanta.Summary(self._attempt, saturated, quanta.term_peaks(flags), coarsest)
+        noises = {name: self._noise(name) for name in self._sums}
+        terms = quanta.term_peaks(flags)
+        return quanta.Summary(self._attempt, saturated, terms, coarsest, noise=noises)
+
+    def _noise(self, name: str) -> noise.Noise:
+        sums, sizes = self._sums[name], self._sizes[name]
+        gradient = np.empty(sums.shape, np.float32)
+        quanta.gradient(gradient, sums, sizes)
+        return noise.of_rows(gradient, sizes, self._counts[name])
 
     def into_gradients(self) -> dict[str, Floats]:
         """Turns the sums into gradients, in place. A row is NaN if some leaf's was not finite."""

@@ -14,6 +14,7 @@ from samebits.arithmetic.tree import Span
 from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.layout.layout import Layout
+from samebits.optim import noise
 from samebits.optim.clipping import add_squares
 from samebits.results import digest, metrics, worst_rows
 from samebits.system import shared
@@ -86,6 +87,7 @@ class Totals(msgspec.Struct, frozen=True, array_like=True):
     kept_copies: dict[int, int] = {}
     whole_copies: frozenset[int] = frozenset()
     readers: dict[str, frozenset[int]] = {}  # the hosts that read each `row_hash` for the step
+    noises: dict[str, noise.Noise] = {}
 
     @property
     def exact_sum(self) -> int | None:
@@ -155,6 +157,7 @@ def merge(root: Span, parts: Sequence[Totals]) -> Totals:
         saturated=frozenset(name for part in parts for name in part.saturated),
         term_peaks=_largest(part.term_peaks for part in parts),
         coarsest=_largest(part.coarsest for part in parts),
+        noises=noise.add_by_name(item for part in parts for item in part.noises.items()),
         worst=worst_rows.merge(part.worst for part in parts),
         stale=frozenset(name for part in parts for name in part.stale),
         feeder=max(part.feeder for part in parts),
@@ -194,8 +197,8 @@ class TotalsMemory:
         names += [info.name for info in graph.parameters]  # if stale
         if layout.stack_levels is not None:
             room += ROOM_A_REPLICA * layout.replicas
-        if graph.integer_sums:  # Each parameter has two sizes, and may have saturated.
-            names += [use.parameter for use in graph.uses] * 3
+        if graph.integer_sums:  # Each parameter has two sizes and its noise, and may saturate.
+            names += [use.parameter for use in graph.uses] * 5
             room += ROOM_A_LEAF * graph.leaves
         room += sum(ROOM_A_NAME + len(name.encode()) for name in names)
         self.ranks, self.leaves = layout.ranks_on(host), graph.leaves

@@ -57,7 +57,8 @@ class StepAbandoned(Exception):
 
 
 def _summary(total: Totals, attempt: quanta.Try) -> quanta.Summary:
-    return quanta.Summary(attempt, total.saturated, total.term_peaks, total.coarsest, total.peaks)
+    sizes = total.term_peaks, total.coarsest, total.peaks
+    return quanta.Summary(attempt, total.saturated, *sizes, total.noises)
 
 
 def _touch_weights(layout: Layout, memory: HostMemory, rank: int) -> ThreadPoolExecutor:

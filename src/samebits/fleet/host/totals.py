@@ -17,7 +17,7 @@ from samebits.fleet.host.update import Gradient
 from samebits.fleet.host.wrong_sums import WrongSums, is_sound
 from samebits.fleet.messages import Serial, Summed, TryId
 from samebits.fleet.transfers import Frame, Term
-from samebits.optim import clipping, quanta
+from samebits.optim import clipping, noise, quanta
 from samebits.optim.state_shards import StateShard
 from samebits.results import metrics
 from samebits.spec import Spec
@@ -135,8 +135,10 @@ class Total:
         is_bias = name in self._spec.graph.router_biases  # which has counts in place of a gradient
         squares: list[int | None] = []
         peak, named = 0.0, list[tuple[str, metrics.Total]]()
+        noises, terms = [], self._count * len(self.shard.uses)
         for rows, blocks in _equal_blocks(state):
             values = gradient(rows)
+            noises.append(noise.of_rows(values, sizes[rows], terms))
             peak = max(peak, quanta.peak(values))
             squares.append(0 if is_bias else clipping.squares_of_blocks(values, blocks))
             if with_norms and not is_bias:
@@ -158,6 +160,7 @@ class Total:
             float(sizes.max()),
             self._flags,
             {key: (_decimal(each.units), each.targets) for key, each in sums.items()},
+            noise.add(noises),
         )
 
     def _problem_with(self, frame: Frame) -> str | None:

@@ -169,4 +169,4 @@ def _loading(chain: tuple[Checkpoint, ...]) -> Commit:
 
 
 def _content(summed: Summed) -> tuple[object, ...]:
-    return summed.squares, summed.peak, summed.coarsest, summed.flags, summed.named
+    return summed.squares, summed.peak, summed.coarsest, summed.flags, summed.named, summed.noise

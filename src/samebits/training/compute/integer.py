@@ -116,9 +116,10 @@ class IntegerCompute(ABC):
         return self._running.pop(step).result()
 
     def reduce(self, step: int, part: Totals) -> Totals:
-        squares, coarsest, peaks = self._reduce_scatter.collect(step, self._attempts.pop(step))
+        reduced = self._reduce_scatter.collect(step, self._attempts.pop(step))
+        squares, coarsest, peaks, noises = reduced
         exact_sum = None if part.squares is None else in_decimal(squares)
-        return replace(part, squares=exact_sum, coarsest=coarsest, peaks=peaks)
+        return replace(part, squares=exact_sum, coarsest=coarsest, peaks=peaks, noises=noises)
 
     def not_finite(self, step: int) -> set[str]:
         return self._not_finite.pop(step)

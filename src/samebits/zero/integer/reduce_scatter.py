@@ -17,7 +17,7 @@ import numpy as np
 
 from samebits.arithmetic.kernels import Array
 from samebits.layout.layout import Layout
-from samebits.optim import clipping, quanta
+from samebits.optim import clipping, noise, quanta
 from samebits.spec import Spec
 from samebits.store.checkpoints.sums import CODE_SLACK
 from samebits.system.loop import Callback
@@ -40,6 +40,7 @@ class Reduced(NamedTuple):
     squares: int | None
     coarsest: dict[str, float]  # quanta
     peaks: dict[str, float]  # in their place, for an earlier spec
+    noises: dict[str, noise.Noise]
 
 
 class _Total:
@@ -105,7 +106,8 @@ class IntegerReduceScatter:
 
     def collect(self, step: int, attempt: quanta.Try) -> Reduced:
         """Wait for the step's sums, and leave their values in the optimizer's gradients."""
-        squares, coarsest, peaks = [], {}, {}
+        squares, coarsest, peaks, noises = [], {}, {}, {}
+        counts = quanta.term_counts(self._spec, step)
         of_later_stages: dict[str, list[Array]] = defaultdict(list)
         for bucket, pieces in self._own.items():
             total = self._totals[step % self._in_flight, bucket]
@@ -125,6 +127,7 @@ class IntegerReduceScatter:
                     operations.scale(gradient, sums, sizes)
                     if self._spec.uncapped_sums:
                         coarsest[name] = float(sizes.max())
+                        noises[name] = noise.of_rows(gradient, sizes, counts[name])
                     else:
                         peaks[name] = quanta.peak(gradient)
                     if recorder := self._optimizer.recorder:
@@ -132,7 +135,7 @@ class IntegerReduceScatter:
                     sums.fill(0)
                 total.leaves = 0
             squares.append(self._optimizer.squares(bucket))
-        return Reduced(clipping.add_squares(squares), coarsest, peaks)
+        return Reduced(clipping.add_squares(squares), coarsest, peaks, noises)
 
     def _ship_bucket(self, step: int, bucket: int) -> None:
         if not (leaves := sum(int(each.leaves[bucket]) for each in self._replicas)):

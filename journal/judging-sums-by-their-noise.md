@@ -1,0 +1,52 @@
+# Judging integer sums by their own noise
+
+## The problem
+
+A step got a second try after a drop only if a quantum was over every term of the whole model. Two model testers showed what that misses.
+One parameter's drop of 100 left its gradient with an error of 301%. And with 4,096 leaves, the floor after one outlying row left the next step's whole gradient with one of 144%.
+
+## The decision
+
+Each owner estimates its rows' error from their quanta and the count of terms, and caps it by each row's own norm. A step is computed again if a parameter's error is over a third of its norm.
+Only the noisy and the saturated parameters get new quanta. The spec's key is `judged_sums`.
+
+`experiments/judged_sums.py` has the jobs. I first measured each candidate's estimate beside the true error, with no second tries. These are the shares of steps in which any parameter was over the limit, with one seed.
+
+| Job | True error over 25%, 35% | By rows | By values | A quantum over the parameter's terms |
+|---|---|---|---|--:|
+| AdamW, 16 leaves | 0.7%, 0.3% | 0.7%, 0.3% | 0.7%, 0.3% | 0 |
+| 2 leaves | 1.5%, 0.5% | 1.2%, 0.5% | 1.0%, 0.5% | 0 |
+| Muon and the delay | 0, 0 | 0, 0 | 0, 0 | 0 |
+| 256 leaves | 0, 0 | 0, 0 | 0, 0 | 0 |
+| LoRA on a random base | 4.5%, 1.0% | 12.1%, 3.0% | 7.1%, 2.0% | 0 |
+| 32 experts | 0.5%, 0.5% | 1.0%, 0.5% | 1.0%, 0.5% | 0 |
+| a hybrid | 0, 0 | 0.3%, 0 | 0.3%, 0 | 0 |
+
+| Option | Why not |
+|---|---|
+| A cap for each value | It is a little closer, but needs a clipped copy of the gradient. The cap by rows takes one pass and no copy. |
+| A limit of a quarter | LoRA would compute one step in eight twice, for noise that has no bias and is no larger than the step before's. |
+| Only "a quantum is over the parameter's terms" | It never fired by chance, where the earlier entry had guessed that it would. But it needs a drop of 16 at the least, and far more if terms have heavy tails. It stays as a second test, for sums that are rounded away whole. |
+| New quanta for all parameters, as before | A fresh quantum is the same for all rows, so it is coarser than the state's for the small ones. |
+| Counting the terms that aren't zero | The estimate would be closer for sparse rows, but every accumulator and frame would have to carry the count. |
+
+I feared that thousands of experts would have some matrix over the limit in every step. A layer's experts are one parameter, so they are judged together.
+
+## With the rule
+
+| Job | Steps | Second tries: before, now | Worst error of a parameter | Last tenth's loss |
+|---|--:|--:|--:|--:|
+| AdamW, 16 leaves | 300 | 0, 1 | 35%, 35% | 2.1885, 2.1884 |
+| 2 leaves | 600 | 0, 4 | 86%, 31% | 2.3879, 2.3880 |
+| Muon and the delay | 300 | 0, 0 | 23%, 23% | 2.1710, 2.1710 |
+| LoRA on a random base | 200 | 1, 9 | 41%, 27% | 5.1375, 5.1373 |
+| 32 experts | 200 | 0, 1 | 52%, 25% | 2.3402, 2.3296 |
+| LoRA on SmolLM2-135M, 8 leaves | 40 | 1, 2 | 25%, 18% | 4.3974, 4.3974 |
+
+So these jobs compute 0 to 4% more steps. Nothing larger was measured.
+
+## What it doesn't mend
+
+- **Rows of very different sizes.** With AdamW, a layer whose rows' gradients span 10^6 learned as with floats. With spans of 10^9 and 10^12 the smallest rows didn't: the mean error of a weight was 0.048 and 0.072, against 0.000.
+  All rows share the parameter's floor, and they add too little to its norm to be seen. A floor for each row needs each row's largest term to reach its owner. Columns that span 10^12 learned as with floats.
+- **A dead input** keeps its layer's quanta at the floor, which costs bytes. Leaving weights with `v` = 0 out of the smallest would end that. But a tiny column has `v` = 0 too until the floor has shown it, so it would never learn. I didn't build it.
