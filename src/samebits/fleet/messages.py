@@ -319,6 +319,9 @@ class Checked(Struct, frozen=True, omit_defaults=True):
     differs: bool = False
 
 
+MOST_UNHEARD = 2000  # the length of a host's reports on their way, from which it waits
+
+
 class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     """From a host to the leader. It answers the table that the host has `seen`.
 
@@ -344,6 +347,11 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     capacity: int | None = None
     sums: int = 0
     replicas: int = 1
+
+    @property
+    def length(self) -> int:
+        """How many items the leader has to read."""
+        return len(self.facts) + len(self.leaves) + (len(self.roster.owners) if self.roster else 0)
 
 
 class Differed(Struct, frozen=True, tag=True):

@@ -50,3 +50,27 @@ def test_a_stream_of_frames_makes_few_reports(host):
         host.reports.soon()
         host.loop.run(0.01)
     assert 2 <= len(host.sent) <= 2 / reports.QUIET_SECONDS + 1
+
+
+def busy_with_thousands_of_shards(host, seconds):
+    for _ in range(seconds * 100):
+        host.facts.append(m.Written(len(host.facts), m.Serial(), 1, ()))
+        host.reports.soon()
+        host.loop.run(0.01)
+
+
+def test_a_late_leader_gets_few_copies_of_a_long_report(host):
+    host.facts += [m.Written(shard, m.Serial(), 1, ()) for shard in range(6000)]
+    hear(host, 0)
+    busy_with_thousands_of_shards(host, 10)
+    assert 2 <= len(host.sent) <= 5  # More than one, since the first may have been lost.
+
+
+@pytest.mark.parametrize("is_new", [False, True])
+def test_an_answer_or_a_new_leader_gets_the_news_at_once(host, is_new):
+    host.facts += [m.Written(shard, m.Serial(), 1, ()) for shard in range(3000)]
+    hear(host, 0)
+    busy_with_thousands_of_shards(host, 4)
+    last = host.sent[-1]
+    answer = hear(host, 0, generation=2) if is_new else hear(host, last.number)
+    assert answer.number > last.number and host.facts[-1] in host.sent[last.number].facts

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 
 from msgspec.structs import replace
 
-from samebits.fleet.messages import Added, Fact, Report, Serial, Table
+from samebits.fleet.messages import MOST_UNHEARD, Added, Fact, Report, Serial, Table
 from samebits.system.loop import Loop
 
 # Between reports: so much for each member, so that the leader gets a thousand a second at most.
@@ -13,10 +13,15 @@ GAP_A_MEMBER, LEAST_GAP, MOST_GAP = 0.001, 0.02, 0.25
 LOOK_SECONDS = 0.1  # for news that only time makes
 # For what no step waits for: a total's leaves, `moves`, or nothing new.
 QUIET_SECONDS, QUIET_GAPS = 0.3, 3
+FIRST_WAIT, MOST_WAIT = 1.0, 8.0  # for an answer to a long report, which may have been lost
 
 
 class Reports:
-    """`state` gives a report with every fact that holds. Those that were heard are left out."""
+    """`state` gives a report with every fact that holds. Those that were heard are left out.
+
+    Once too much is on its way, no report follows until the leader has heard it. Otherwise a late
+    leader would get more copies of each fact, and be later still.
+    """
 
     def __init__(
         self, loop: Loop, state: Callable[[], Report], send: Callable[[Report], None]
@@ -27,10 +32,18 @@ class Reports:
         self._last = Report(0, Serial())
         self._sent_at, self._gap = 0.0, LEAST_GAP
         self._is_due = False
+        self._unheard: dict[int, int] = {}  # the lengths of the reports on their way, by number
+        self._wait = FIRST_WAIT
         self._look()
 
     def follow(self, table: Table) -> None:
         members = len(table.roster.members) if table.roster else 0
+        last = self._table or table
+        if table.serial.generation != last.serial.generation or table.heard < last.heard:
+            self._unheard = {}  # This leader knows nothing of them.
+        self._unheard = {at: length for at, length in self._unheard.items() if at > table.heard}
+        if not self._unheard:
+            self._wait = FIRST_WAIT
         self._table, self._gap = table, min(max(GAP_A_MEMBER * members, LEAST_GAP), MOST_GAP)
         self.soon()
 
@@ -46,7 +59,11 @@ class Reports:
     def _report(self) -> None:
         assert self._table
         self._is_due = False
-        table, state, now = self._table, self._state(), time.monotonic()
+        now = time.monotonic()
+        is_full = sum(self._unheard.values()) >= MOST_UNHEARD
+        if is_full and now < self._sent_at + self._wait:
+            return
+        table, state = self._table, self._state()
         number = self._last.number + 1
         self._note(state.facts, number)
         is_awaited = any(
@@ -61,6 +78,9 @@ class Reports:
         report = replace(self._last, facts=unheard)
         if not table.heard:
             report = replace(report, roster=table.roster, commit=table.commit)
+        if is_full:
+            self._wait = min(2 * self._wait, MOST_WAIT)
+        self._unheard[number] = report.length
         self._send(report)
 
     def _note(self, facts: Iterable[Fact], number: int) -> None:

@@ -33,6 +33,7 @@ class HostView:
     unseen_claims: list[Claim] = field(default_factory=list)
     told: Serial = field(default_factory=Serial)
     had_a_table: bool = False  # of an earlier leader's, so that its tenures are of this stay
+    unanswered: int = 0  # the length of its reports since its last table
     leaf_seconds: float = 0.0  # of its last leaf
     mean_seconds: float = 0.0  # of its last few
 
@@ -63,5 +64,6 @@ class HostView:
         if report.moves != self.report.moves or report.facts:
             self.moved_at = now
         self.report = report
+        self.unanswered += report.length
         self.unseen_claims = [claim for claim in self.unseen_claims if claim.serial > report.seen]
         return True

@@ -198,12 +198,13 @@ class FleetTable:
             name
             for name, host in self._hosts.items()
             if host.told < max([changed, host.joined, *(x.serial for x in host.unseen_claims)])
+            or host.unanswered >= m.MOST_UNHEARD // 2
             or (name == self._leader and host.told < self._concluded)
         ]
 
     def table_for(self, name: str) -> m.Table:
         host = self._hosts[name]
-        host.told = self._serial
+        host.told, host.unanswered = self._serial, 0
         claims, is_leaving = tuple(host.unseen_claims), host.host.is_leaving
         table = m.Table(self._serial, host.report.number, claims=claims, is_leaving=is_leaving)
         news = {key: part for key, (at, part) in self._parts.items() if at > host.report.seen}
