@@ -9,8 +9,8 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
-from samebits.optim.optimizer import Decision
 from samebits.optim.noise import Noise
+from samebits.optim.optimizer import Decision
 from samebits.optim.quanta import Try
 from samebits.results.spot_checks import Difference, Turns
 from samebits.results.worst_rows import Worst
