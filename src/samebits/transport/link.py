@@ -65,11 +65,13 @@ class Link:
         self._reader = self._frames(Keys())
         self._cipher: Cipher
         self._redial: Callable[[str], None] | None = None
-        self._peer_listens: tuple[Address, float] | None = None
+        self._peer_listens: tuple[Address, float, Callable[[bool], None]] | None = None
 
-    def outlast_stalls(self, address: Address, timeout: float) -> None:
+    def outlast_stalls(
+        self, address: Address, timeout: float, resending: Callable[[bool], None]
+    ) -> None:
         """Once open, wait for as long as the peer's listener at `address` can be reached."""
-        self._peer_listens = address, timeout
+        self._peer_listens = address, timeout, resending
 
     def adopt(self, sock: socket.socket) -> None:
         """Use a private socket, whose other end needs no proof."""
@@ -206,7 +208,8 @@ class Link:
 
     def _frames(self, keys: Keys) -> Reader[None]:
         if self._sock and self._peer_listens:
-            Liveness(self._loop, self._sock, *self._peer_listens, self._fail)
+            address, timeout, resending = self._peer_listens
+            Liveness(self._loop, self._sock, address, timeout, self._fail, resending)
         if self._sock and self.unsent_limit:
             self._sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, self.unsent_limit)
         with self._lock:

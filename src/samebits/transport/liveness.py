@@ -17,6 +17,7 @@ from samebits.transport.addresses import Address
 # From linux/tcp.h.
 _TCP_RTO_MAX_MS, _USUAL_RTO_MAX_MS = 44, 120_000  # since Linux 6.15
 _INFO = struct.Struct("B51xII")  # the state, and the milliseconds since data and since an ack came
+_RESENDS = struct.Struct("2xB")  # how often in a row its time-out has sent a segment again
 _ESTABLISHED, _SYN_SENT, _CLOSE_WAIT = 1, 2, 8
 _FOR_EVER = 10**9  # milliseconds. Linux subtracts from it in 32 signed bits, so it needs room.
 
@@ -45,6 +46,7 @@ class Liveness:
 
     While the socket is silent, a probe is kept connected to the peer's listener. Its kernel answers
     that whatever the process is doing. All of this runs in the loop's thread.
+    While the link keeps losing a packet, each look tells `resending` so, and then that it is over.
     """
 
     def __init__(
@@ -54,9 +56,11 @@ class Liveness:
         address: Address,
         timeout: float,
         lost: Callable[[str], None],
+        resending: Callable[[bool], None],
     ) -> None:
         self._loop, self._sock, self._address = loop, sock, address
         self._timeout, self._lost = timeout, lost
+        self._resending, self._is_resending = resending, False
         self._period = keepalive_seconds(timeout)
         self._probe: socket.socket | None = None
         self._unanswered = 0  # looks, not seconds, so that a late process blames nobody else
@@ -71,6 +75,9 @@ class Liveness:
             self._end_probe()
             return
         self._loop.later(self._period, self._look)
+        was_resending, self._is_resending = self._is_resending, _resends(self._sock) > 1
+        if was_resending or self._is_resending:
+            self._resending(self._is_resending)
         if self._answers(self._sock):
             self._unanswered = 0
             self._end_probe()
@@ -100,6 +107,11 @@ class Liveness:
         if self._probe:
             self._probe.close()
         self._probe = None
+
+
+def _resends(sock: socket.socket) -> int:
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RESENDS.size)
+    return int(_RESENDS.unpack(info)[0])
 
 
 def _state(sock: socket.socket) -> tuple[int, float]:

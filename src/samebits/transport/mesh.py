@@ -119,6 +119,7 @@ class Mesh:
     ) -> None:
         self.rank, self.loopback = rank, loopback
         self.timeline = Timeline()
+        self.note_resends: Callable[[int, bool], None] = lambda peer, is_resending: None
         self.sent_frames = self.sent_bytes = self.received_bytes = 0
         self._loop, self._addresses, self._secret = loop, addresses, secret
         self._keys = keys or RankKeys.of_secret(secret, len(addresses))
@@ -159,7 +160,7 @@ class Mesh:
             self.sent_bytes += size
             if (link := self._links.get(peer)) is None:
                 link = self._links[peer] = Link(self._loop, self, peer)
-                link.outlast_stalls(self._addresses[peer], self._timeout)
+                self._outlast_stalls(link)
                 link.dial(self._addresses[peer], self._credentials(peer), self.rank, self._timeout)
             if bulk:
                 self._window.add(peer, size, (link, tag, parts, sent))
@@ -280,8 +281,14 @@ class Mesh:
         key = derive_key(self._secret, f"generation {self._generation} rank {listener}")
         return Credentials(key, self._keys.pair, self._keys.is_of)
 
+    def _outlast_stalls(self, link: Link) -> None:
+        def resending(is_resending: bool) -> None:
+            self.note_resends(link.peer, is_resending)
+
+        link.outlast_stalls(self._addresses[link.peer], self._timeout, resending)
+
     def _welcome(self, link: Link) -> "Mesh":
-        link.outlast_stalls(self._addresses[link.peer], self._timeout)
+        self._outlast_stalls(link)
         # If both ranks dialed at once, each goes on sending on the link that it dialed.
         with self._lock:
             self._links.setdefault(link.peer, link)

@@ -13,8 +13,8 @@ from samebits.system.shared import Counters
 FULL_SAVE, INCREMENT = 0, 1  # the kinds of upload. One may hang while the other goes on.
 TICK = 0.25  # seconds between samples
 LOOKS = 16  # at a rank's connections, in each watchdog
-_MOVES, _HELD_UP, _SENDING, _READING = range(4)
-_OPEN, _WRITTEN = 4, 6  # These have a counter for each kind.
+_MOVES, _HELD_UP, _SENDING, _READING, _RESENDS_TO = range(5)
+_OPEN, _WRITTEN = 5, 7  # These have a counter for each kind.
 
 
 class ActivityCounters:
@@ -22,7 +22,7 @@ class ActivityCounters:
 
     def __init__(self, generation: int, part_bytes: int = 1) -> None:
         self._generation, self._part_bytes = generation, part_bytes
-        self._counters = Counters(8)
+        self._counters = Counters(9)
         self.held_up_seconds = 0.0  # of this process, until it resets them
         self._written = [0, 0]
         self._waited = [0.0, 0.0]
@@ -43,6 +43,13 @@ class ActivityCounters:
     def note_move(self) -> None:
         self._counters.add(_MOVES)
 
+    def note_resends(self, rank: int, is_resending: bool) -> None:
+        """Of several links that lose packets, the last to say so is named."""
+        if is_resending:
+            self._counters.set(_RESENDS_TO, rank + 1)
+        elif self._counters.get(_RESENDS_TO) == rank + 1:
+            self._counters.set(_RESENDS_TO, 0)
+
     def note_shard(self, kind: int) -> None:
         self._counters.add(_WRITTEN + kind)
         self.note_move()
@@ -50,8 +57,17 @@ class ActivityCounters:
     @contextmanager
     def uploading(self, kind: int) -> Iterator[None]:
         self._counters.add(_OPEN + kind)
-        yield
-        self._counters.add(_OPEN + kind, -1)
+        try:
+            yield
+        finally:
+            self._counters.add(_OPEN + kind, -1)
+
+    @contextmanager
+    def one_upload(self, is_increment: bool) -> Iterator[None]:
+        kind = INCREMENT if is_increment else FULL_SAVE
+        with self.uploading(kind):
+            yield
+        self.note_shard(kind)
 
     @contextmanager
     def held_up(self) -> Iterator[None]:
@@ -83,6 +99,7 @@ class ActivityCounters:
             bool(get(_HELD_UP)),
             self._part_bytes,
             bool(get(_READING)),
+            rank - 1 if (rank := get(_RESENDS_TO)) else None,
         )
 
 

@@ -93,6 +93,7 @@ class _HostMain:
             (context.spot_checks, plan.turns),
             tell,
             context.activity.note_move,
+            context.activity.one_upload,
         )
         self._loop.run()
 

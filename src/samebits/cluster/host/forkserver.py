@@ -259,7 +259,7 @@ class ForkServer:
             self._report(msgspec.structs.replace(message, step=self._step))
 
     def _report_activity(self, last: Activity) -> None:
-        activity = self._activity.sample() if self._children else last
+        activity = self._activity.sample() if self._children else Activity()
         if activity != last:
             self._agent.send(activity)
         self._loop.later(TICK, partial(self._report_activity, activity))

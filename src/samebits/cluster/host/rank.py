@@ -117,6 +117,7 @@ class Rank:
         context.store.outages = context.orders.outages
         context.store.read_slots = CountedSlots(context.read_slots, context.activity)
         timeline.note_move = context.activity.note_move
+        process.mesh.note_resends = context.activity.note_resends
         tracer = Tracer(timeline, context.store, plan, context.host, self._rank, self._fail)
         timeline.since("fork", context.began)
         with span("set up"):

@@ -15,6 +15,7 @@ from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.leader import Leader
 from samebits.cluster.protocol.requests import ReadLease, ReadLog, WriteLease
+from samebits.cluster.protocol.silence_limit import least_limit
 from samebits.cluster.protocol.terms import conflicts, is_older, refusal
 from samebits.errors import Diverged, Refused, Unavailable
 from samebits.store.log.entries import Ended, RunState
@@ -156,11 +157,12 @@ class Election:
     def _renewal_interval(self, leader: Leader) -> float:
         """The seconds between renewals of the lease, which are fewer while a member is quiet.
 
-        A member that hears no heartbeat must soon see in the store that the leader is alive.
+        A member that hears no heartbeat must soon see in the store that the leader is alive. It
+        goes by the last limit that it heard, which may be lower than the present one.
         """
         context = self._context
         is_doubted = leader.membership.has_quiet_member or self._lease.renews_soon
-        return (context.silence_limit if is_doubted else context.timeout) / 4
+        return (least_limit(context) if is_doubted else context.timeout) / 4
 
     def _on_news_of_lease(self, leader: Leader, lease: Lease) -> None:
         self._note(lease)

@@ -1,5 +1,6 @@
 """The leader's view of the hosts: who is here, who has fallen silent, and who is known dead."""
 
+import math
 from collections.abc import Iterable, KeysView
 from dataclasses import dataclass
 
@@ -7,6 +8,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.context import USABLE_NOTICE, Context
 from samebits.cluster.protocol.plans import HALT, Orders
 from samebits.cluster.protocol.silence_limit import SilenceLimit
+from samebits.cluster.protocol.stalls import WINDOW, Stalls
 
 FAULTS_IN_A_ROW = 3  # of new hosts on a shared machine, before the next is taken for the last
 HOSTS_REMEMBERED = 512  # that have gone. One that comes back after more have is a newcomer.
@@ -40,6 +42,8 @@ class Membership:
         # How each host was lost, since the last generation was planned.
         self.losses: dict[str, str] = {}
         self.silence_limit = SilenceLimit(context)
+        self.stalls = Stalls(context)
+        self._done_without: set[str] = set()  # of the absent
         self.silent_since: dict[str, float] = {}  # of the hosts that were given up for that
         self._departed: dict[str, int] = {}  # the last ping that each can have, the earliest first
         self.has_quiet_member = False
@@ -54,6 +58,22 @@ class Membership:
     def remembered(self) -> KeysView[str]:
         """The members, and the hosts that have gone but are not forgotten yet."""
         return self._first_names.keys()
+
+    @property
+    def is_its_own_link_bad(self) -> bool:
+        return self.stalls.is_the_leaders_link_bad(self.members.keys() | self.absent)
+
+    def go_on_without_the_absent(self) -> None:
+        """Those that have just fallen silent still count, since links may fail one by one."""
+        self._done_without = set(self.absent)
+        self._forget_the_absent()
+
+    def _forget_the_absent(self) -> None:
+        since = self._context.now - WINDOW * self._context.timeout
+        self._done_without &= self.absent.keys()
+        for name in self._done_without:
+            if self.silent_since.get(name, -math.inf) < since:
+                del self.absent[name]
 
     def expect(self, hosts: Iterable[tuple[str, str]]) -> None:
         for name, address in hosts:
@@ -73,11 +93,14 @@ class Membership:
         if member := self.members.get(name):
             if pong.serial > member.pong.serial:
                 self.silence_limit.note(name, now - member.heard)
+                self.stalls.on_pong(name, now - member.heard, pong.waited)
                 member.heard = now
             self.silence_limit.note(self._context.name, pong.waited - member.pong.waited)
             member.pong = pong
         elif pong.serial >= self._fresh:
-            self.silence_limit.note(name, now - self.silent_since.pop(name, now))
+            silence = now - self.silent_since.pop(name, now)
+            self.silence_limit.note(name, silence)
+            self.stalls.on_pong(name, silence, pong.waited)
             self._note_restart(name, pong.host.hostname)
             self.members[name] = Member(pong, now, now)
             self.absent.pop(name, None)
@@ -143,6 +166,7 @@ class Membership:
             self._refused.discard(name)
             self._first_names.pop(name, None)
             self.silent_since.pop(name, None)
+            self.stalls.forget(name)
         known = set(self._first_names.values())
         self._at_fault &= known
         self._arrivals = {
@@ -205,6 +229,7 @@ class Membership:
     def beat(self, generation: int, orders: Orders) -> None:
         """Drop the silent, and send a heartbeat if one is due."""
         context = self._context
+        self._forget_the_absent()
         # A pause can begin just before a ping, so it looks a beat and a tick longer than it is.
         deadline = context.now - context.silence_limit - 1.5 * context.beat
         quiet = [

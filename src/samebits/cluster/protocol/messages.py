@@ -116,6 +116,7 @@ class Activity(Struct, frozen=True):
     held_up: bool = False
     part_bytes: int = 1  # of a full checkpoint, that this host writes
     is_reading: bool = False  # from the store
+    resends_to: int | None = None  # a rank, while the link to it keeps losing a packet
 
 
 class Stacks(Struct, frozen=True, tag=True):

@@ -5,17 +5,18 @@ from samebits.cluster.protocol.chain_tracker import ChainTracker
 from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
+from samebits.cluster.protocol.holdups import LOSSY, LossyLinks, leave_out
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.overdue import Overdue
 from samebits.cluster.protocol.plans import HALT, Orders
 from samebits.cluster.protocol.recheck_tracker import RecheckTracker
 from samebits.cluster.protocol.slow_path import SlowPath
 from samebits.cluster.protocol.small_joiners import SmallJoiners
-from samebits.cluster.protocol.stalls import Stalls
+from samebits.cluster.protocol.stalls import FLAPPING
 from samebits.cluster.protocol.stop_timing import ChainStopTiming, StopTiming
-from samebits.cluster.protocol.stragglers import WORTH_A_RESTART, SlowUploaders
 from samebits.cluster.protocol.watchdog import Watchdog
 from samebits.errors import Unavailable
+from samebits.fleet.table.debts import WORTH_A_LOSS, Debts
 from samebits.layout.layout import NO_SEAT
 from samebits.results.scripts import Script
 from samebits.store.log.entries import RunState
@@ -51,11 +52,9 @@ class GenerationMonitor:
         self._left_out = {name for name in membership.members if name in policy.quarantine}
         self._before_halt: dict[str, m.Trouble] = {}
         self._troubled_at: float | None = None
-        self._stalls = Stalls(context, membership, tracker)
         self.overdue = Overdue(context, membership, tracker)
         self._watchdog = Watchdog(context, membership, tracker, self.overdue)
-        # One lost request costs a time-out, and says nothing of its host.
-        self._uploaders = SlowUploaders(WORTH_A_RESTART + context.timeout)
+        self._uploaders, self._links = Debts(), LossyLinks(context, tracker)
         self._slow_path = SlowPath(context, membership)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []
@@ -75,7 +74,7 @@ class GenerationMonitor:
             text = f"Loaded step {self.tracker.plan.step}: {loading.describe()}."
             self._membership.tell_all(m.Notice(text))
         if isinstance(report, m.Stepped) and host == self.tracker.workers[0]:
-            self._stalls.on_step(report.record.seconds)
+            self._membership.stalls.on_step(report.record.seconds)
             is_scored = self.tracker.is_scored(report.record.step)
             self._policy.restarts.on_step(self._context.now, report.record.seconds, is_scored)
 
@@ -103,6 +102,7 @@ class GenerationMonitor:
             or self._stalled()
             or self._flapping()
             or self._waits_for_uploads()
+            or self._leave_out(self._links.find(), LOSSY)
         ):
             self.running = False
         elif is_over:
@@ -152,7 +152,8 @@ class GenerationMonitor:
         more = f", and {len(losses) - 3} more hosts were lost" if len(losses) > 3 else ""
         cause = ", ".join(losses[:3]) + more or self._cause
         away = [name for name in tracker.workers if name in lost] or self._out_of_touch
-        if 2 * len(away) <= len(tracker.plan.hosts):  # or the trouble is likely the leader's
+        are_few = 2 * len(away) <= len(tracker.plan.hosts)
+        if are_few and not self._membership.is_its_own_link_bad:
             cause += self._policy.on_absence(away, "it lost touch with the leader again and again")
         return Verdict(cause)
 
@@ -295,31 +296,37 @@ class GenerationMonitor:
 
         If the leader's are slow, so are its commits, each of which is many requests in a row.
         """
-        tracker, policy, now = self.tracker, self._policy, self._context.now
+        tracker, now = self.tracker, self._context.now
         is_held_up = any(activity.held_up for activity in tracker.activities.values())
         late = tracker.late_writers(now) if is_held_up else []
         pongs = (member.pong for member in self._membership.members.values())
         is_outage = self._context.lacks_store and not any(pong.reaches_store for pong in pongs)
         if is_held_up and not is_outage and tracker.wrote_slowly(self._context.name):
             late.append(self._context.name)
-        slow = self._uploaders.find(late, now)
-        names = [name for name in slow if name not in policy.quarantine]
-        if not 0 < len(names) <= policy.spare_hosts(len(tracker.plan.hosts)):
-            return False
-        reason = "held up the job with slow uploads"
-        self._cause = f"{some(names)} {reason}{policy.leave_out(names, f'it {reason}')}"
-        self.holding_up += names
-        return True
+        self._uploaders.charge(late, now)
+        # One lost request costs a time-out, and says nothing of its host.
+        slow = self._uploaders.over(WORTH_A_LOSS + self._context.timeout)
+        return self._leave_out(slow, "held up the job with slow uploads")
+
+    def _leave_out(self, names: list[str], reason: str, cost: float = 0.0) -> bool:
+        """Returns whether any is left out now. Those in quarantine are needed all the same."""
+        policy = self._policy
+
+        def can_spare(out: list[str]) -> bool:
+            spare = policy.spare_hosts(len(self.tracker.plan.hosts))
+            return out[-1] not in policy.quarantine and len(out) <= spare
+
+        reasons = dict.fromkeys(names, reason)
+        causes = leave_out(self._context, self._membership, policy, reasons, can_spare, cost)
+        self._cause = ", ".join(causes.values()) or self._cause
+        self.holding_up += causes
+        return bool(causes)
 
     def _flapping(self) -> bool:
         """Whether to halt for such hosts. They are alive, so they first help to save much work."""
-        policy = self._policy
-        names = [name for name in self._stalls.flapping() if name not in policy.quarantine]
-        if not names or len(names) > policy.spare_hosts(len(self.tracker.plan.hosts)):
+        names = self._membership.stalls.flapping(self._membership.members, self.tracker.workers)
+        if not self._leave_out(names, FLAPPING):
             return False
-        reason = "kept falling silent and holding up training"
-        self._cause = f"{some(names)} {reason}{policy.leave_out(names, f'it {reason}')}"
-        self.holding_up += names
         if self.tracker.unsaved_seconds > 2 * self._context.timeout:
             self.tracker.stopping = True
             return False
@@ -346,8 +353,8 @@ class GenerationMonitor:
             return f"{some(leavers)} left"
         if state.is_amended_before(self.tracker.last_step):
             return AMENDED
-        if not can_wait and (cause := self._leave_out_stragglers()):
-            return cause
+        if not can_wait and self._leave_out_stragglers():
+            return self._cause
         pays = self._policy.restarts.pays(len(joining), len(self.tracker.workers), context.now)
         if not (joining and pays) or (can_wait and not leavers):
             return ""
@@ -358,14 +365,9 @@ class GenerationMonitor:
             return ""
         return f"{some(joining)} joined"
 
-    def _leave_out_stragglers(self) -> str:
-        """Returns the cause of the stop, if there is to be one. A recheck needs its hosts."""
-        policy, tracker = self._policy, self.tracker
-        names = [name for name in tracker.stragglers.names if name not in policy.quarantine]
-        can_spare = 0 < len(names) <= policy.spare_hosts(len(tracker.plan.hosts))
-        if not can_spare or isinstance(tracker, RecheckTracker):
-            return ""
-        reason = "slowed the job down"
-        self.holding_up += names
+    def _leave_out_stragglers(self) -> bool:
+        """A recheck needs its hosts."""
+        tracker = self.tracker
+        names = [] if isinstance(tracker, RecheckTracker) else tracker.stragglers.names
         cost = round(STRAGGLER_STEPS * tracker.longest_step)
-        return f"{some(names)} {reason}{policy.leave_out(names, f'it {reason}', cost)}"
+        return self._leave_out(names, "slowed the job down", cost)

@@ -8,6 +8,12 @@ MARGIN = 2  # times the longest silence that a host came back from
 MEMORY = 40  # time-outs, after which a silence is forgotten
 
 
+def least_limit(context: Context) -> float:
+    """A time-out that the user gave is kept to."""
+    is_given = TIMEOUT in context.terms.given or context.timeout != Cluster().timeout
+    return context.timeout if is_given else SHORTEST_SILENCE
+
+
 class SilenceLimit:
     """How long a host may be silent.
 
@@ -30,15 +36,13 @@ class SilenceLimit:
                 self._longest[name] = seconds, self._context.now
 
     def seconds(self, restart_cost: float) -> float:
-        """The dearer a restart, the longer the wait. A time-out that the user gave is kept to."""
+        """The dearer a restart, the longer the wait."""
         context = self._context
-        if TIMEOUT in context.terms.given or context.timeout != Cluster().timeout:
-            return context.timeout
         self._forget_old()
         waits = sorted(MARGIN * seconds for seconds, _ in self._longest.values())
         if waits and waits[-1] > context.timeout:
             waits.pop()  # One host that freezes for so long is better left out than waited for.
-        return min(max(SHORTEST_SILENCE, restart_cost / 2, *waits), context.timeout)
+        return min(max(least_limit(context), restart_cost / 2, *waits), context.timeout)
 
     def _forget_old(self) -> None:
         since = self._context.now - MEMORY * self._context.timeout

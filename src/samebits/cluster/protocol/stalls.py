@@ -1,15 +1,15 @@
 """Finds a host that holds up training again and again, though never for a whole time-out."""
 
 from collections import defaultdict, deque
+from collections.abc import Collection, Sequence
 
 from samebits.cluster.protocol.context import Context
-from samebits.cluster.protocol.membership import Membership
-from samebits.cluster.protocol.tracker import Tracker
 
 # A host is flapping if, within the window, it was silent so many times, for so long in all.
 WINDOW = 4.0  # time-outs
 SILENCES = 3
 LIMIT = 1.5  # time-outs
+FLAPPING = "kept falling silent and holding up training"
 
 Spans = deque[tuple[float, float]]  # when each ended by the real clock, and its seconds
 
@@ -20,55 +20,65 @@ class Stalls:
     Each counts only time that it was awake for, so a job that is suspended whole suspects nobody.
     """
 
-    def __init__(self, context: Context, membership: Membership, tracker: Tracker) -> None:
-        self._context, self._membership, self._tracker = context, membership, tracker
+    def __init__(self, context: Context) -> None:
+        self._context = context
         self._began = context.clock
-        self._seen: dict[str, tuple[float, float]] = {}
+        self._waited: dict[str, float] = {}  # for heartbeats, as each member last said
         self._of_member: defaultdict[str, Spans] = defaultdict(deque)
         self._of_leader: defaultdict[str, Spans] = defaultdict(deque)
         self._quick_steps: Spans = deque()
-        self._look_at = 0.0
+        self._look_at = self._looks_until = 0.0
+
+    def on_pong(self, name: str, silence: float, waited: float) -> None:
+        """The member is heard after that `silence`, and has `waited` so long in all."""
+        context, more = self._context, waited - self._waited.get(name, waited)
+        if silence > context.late:
+            self._add(self._of_member[name], silence)
+        if more > 0:
+            self._add(self._of_leader[name], more)
+        if silence > context.late or more > 0:
+            self._looks_until = context.now + context.timeout
+        self._waited[name] = waited
 
     def on_step(self, seconds: float) -> None:
         """A step that is shorter than any silence shows that the ranks weren't held up."""
         if seconds < self._context.late:
             self._add(self._quick_steps, seconds)
 
-    def forget_old_hosts(self) -> None:
-        for by_host in self._seen, self._of_member, self._of_leader:
-            for name in by_host.keys() - self._membership.remembered:
-                del by_host[name]
+    def forget(self, name: str) -> None:
+        for by_host in self._waited, self._of_member, self._of_leader:
+            by_host.pop(name, None)
 
-    def flapping(self) -> list[str]:
+    def flapping(self, members: Collection[str], workers: Sequence[str]) -> list[str]:
+        """It looks only for a time-out after a silence has ended."""
         context = self._context
-        if context.now < self._look_at:
+        if not self._look_at <= context.now < self._looks_until:
             return []
         self._look_at = context.now + context.beat / 2
-        if not self._note_silences():
-            return []
         watched = min(context.clock - self._began, WINDOW * context.timeout)
         if watched - sum(self._recent(self._quick_steps)) <= LIMIT * context.timeout:
             return []
-        members = self._membership.members.keys() - {context.name}
-        late = [n for n in self._tracker.workers if n in members and self._over(self._of_member[n])]
-        waiting = [name for name in members if self._over(self._of_leader[name])]
-        if 2 * len(waiting) > len(members) and (len(members) > 1 or not late):
+        others = set(members) - {context.name}
+        late = [name for name in workers if name in others and self._over(self._of_member[name])]
+        waiting = [name for name in others if self._over(self._of_leader[name])]
+        if 2 * len(waiting) > len(others) and (len(others) > 1 or not late):
             return [context.name]
-        return late if 2 * len(late) <= len(members) + 1 else []
+        return late if 2 * len(late) <= len(others) + 1 else []
 
-    def _note_silences(self) -> bool:
-        """Returns whether one has ended since the last look."""
-        context, ended = self._context, False
-        for name, member in self._membership.members.items():
-            heard, waited = self._seen.get(name, (member.heard, member.pong.waited))
-            self._seen[name] = member.heard, member.pong.waited
-            if member.heard - heard > context.late:
-                self._add(self._of_member[name], member.heard - heard)
-                ended = True
-            if member.pong.waited > waited:
-                self._add(self._of_leader[name], member.pong.waited - waited)
-                ended = True
-        return ended
+    def is_the_leaders_link_bad(self, members: Collection[str]) -> bool:
+        """A link has two ends. If most of the leader's keep failing, their common end is the cause.
+
+        A host that is only starved misses nothing that it was awake for. So it takes both ends'
+        word, or else a host that is flapping.
+        """
+        lately = (name for name, spans in self._of_member.items() if self._recent(spans))
+        others = {*members, *lately} - {self._context.name}
+        bad = [name for name in others if self._has_a_bad_link(name)]
+        return len(bad) > 1 and 2 * len(bad) > len(others)
+
+    def _has_a_bad_link(self, name: str) -> bool:
+        ours, theirs = self._of_member[name], self._of_leader[name]
+        return bool(self._recent(ours) and self._recent(theirs)) or self._over(ours)
 
     def _over(self, silences: Spans) -> bool:
         recent = self._recent(silences)

@@ -8,11 +8,11 @@ from statistics import median_low
 
 from samebits.cluster.protocol.messages import Stepped
 from samebits.cluster.protocol.plans import GenerationPlan
+from samebits.fleet.table.debts import WORTH_A_LOSS
 from samebits.results.record import StepRecord
 from samebits.results.times import against_median
 
 SLOW = 0.5  # of the median rank's speed
-WORTH_A_RESTART = 15.0  # seconds that a host has cost the job
 OUTLIER = 4  # times the usual seconds of a transfer
 # A host that is not known to compute slowly may hold up this part of a step, and so many seconds.
 # A longer wait counts in full.
@@ -43,7 +43,7 @@ class Stragglers:
     def names(self) -> list[str]:
         """A host's worst step doesn't count, since a pause can cause that."""
         costs = self._cost.items()
-        return [name for name, cost in costs if cost - self._worst[name] > WORTH_A_RESTART]
+        return [name for name, cost in costs if cost - self._worst[name] > WORTH_A_LOSS]
 
     def on_step(
         self, record: StepRecord, parts: Mapping[str, Stepped], reported_at: Mapping[str, float]
@@ -192,21 +192,3 @@ def _slow_end(plan: GenerationPlan, parts: Mapping[int, Stepped], limit: float) 
             for end in receiver, sender:
                 blame[end] += seconds if seconds > limit else -seconds
     return max(blame, key=lambda at: (blame[at], not plan.hosts[at].has_feed, -plan.ranks[at], at))
-
-
-class SlowUploaders:
-    """Adds up how long training has stood still for the shards of a few hosts."""
-
-    def __init__(self, patience: float) -> None:
-        self._patience = patience
-        self._cost: dict[str, float] = {}
-        self._seen_at = 0.0
-
-    def find(self, late: Sequence[str], now: float) -> list[str]:
-        """`late` has the hosts that training is waiting for now. Other time makes up for that."""
-        passed, self._seen_at = min(now - self._seen_at, 1.0), now
-        for name in {*late, *self._cost}:
-            cost = self._cost.pop(name, 0.0) + passed * (1 if name in late else -FAIR_SHARE)
-            if cost > 0:
-                self._cost[name] = cost
-        return sorted(name for name, cost in self._cost.items() if cost > self._patience)

@@ -38,16 +38,20 @@ class Watchdog:
         caller = pongs.get(tracker.plan.caller)
         if caller and caller.script in (Script.CALLBACK, Script.LONG_CALLBACK):
             self._in_callback_at = context.now
+        generation = tracker.plan.generation
+        activities = {
+            n: x.activity for n, x in pongs.items() if x.activity.generation == generation
+        }
         waits = {
             name: min(activity.upload_wait, context.now - self._store_back_at)
-            for name, activity in tracker.activities.items()
+            for name, activity in activities.items()
             if activity.upload_wait
         }
         if max(waits.values(), default=0.0) > UPLOAD_PATIENCE * watchdog:
             return self._slow_store(waits)
         if context.now <= tracker.moved_at + watchdog:
             return None
-        reading = [name for name, activity in tracker.activities.items() if activity.is_reading]
+        reading = [name for name, activity in activities.items() if activity.is_reading]
         if hanging := [name for name, pong in pongs.items() if pong.store_hangs] or reading:
             text = f"the store didn't answer {some(hanging)}, and the ranks were stuck"
             return self._trouble("error", m.Failure(text, Unavailable.exit_code)), hanging

@@ -1,6 +1,7 @@
 """An owner's files in the store: a shard's sums for an increment, and its state for a full save."""
 
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager
 
 from samebits.errors import Damaged
 from samebits.fleet.host.acquire import Chain
@@ -16,12 +17,15 @@ from samebits.store.checkpoints.sums import SumsRecorder
 from samebits.store.log.run_log import RunLog
 
 Files = tuple[Shard, ...]
+# Around each file's upload, given whether it is an increment's. It is for the watchdog.
+Uploading = Callable[[bool], AbstractContextManager[object]]
 
 
 class FileWriter:
     """Its calls block."""
 
-    def __init__(self, job: Job, store: Store, workers: Workers) -> None:
+    def __init__(self, job: Job, store: Store, workers: Workers, uploading: Uploading) -> None:
+        self._uploading = uploading
         self._spec, self._store, self._workers = job.spec, store, workers
         self._frozen = frozen.FrozenWeights(store, job.spec, job.weights, ())
         self._stores_frozen_once = frozen.frozen_share(job.spec) >= frozen.LEAST_SHARE
@@ -38,7 +42,8 @@ class FileWriter:
         files = []
         for part, blocks in enumerate(self._files_of(total, decision)):
             place = step, generation, number, part
-            files.append(Draft(blocks).write_by_checksum(self._store, *place, True))
+            with self._uploading(True):
+                files.append(Draft(blocks).write_by_checksum(self._store, *place, True))
             self._workers.note_move()
         if total:
             total.check()
@@ -77,10 +82,11 @@ class FileWriter:
             if not is_wanted():
                 return None
             draft, place = Draft(some), (state.step, generation, shard.number, part)
-            if is_lasting:
-                files.append(draft.write_frozen(store))
-            else:
-                files.append(draft.write_by_checksum(store, *place, False))
+            with self._uploading(False):
+                if is_lasting:
+                    files.append(draft.write_frozen(store))
+                else:
+                    files.append(draft.write_by_checksum(store, *place, False))
             self._workers.note_move()
         state.check()
         return tuple(files)

@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future
+from contextlib import nullcontext
 from functools import partial
 
 import msgspec
@@ -11,7 +12,7 @@ from samebits.config import Evaluation
 from samebits.fleet import messages as m
 from samebits.fleet import transfers as t
 from samebits.fleet.host.acquire import Chain, Rebuilder
-from samebits.fleet.host.files import FileWriter
+from samebits.fleet.host.files import FileWriter, Uploading
 from samebits.fleet.host.memory import CODED_TOTALS, Memory
 from samebits.fleet.host.owned import OwnedShard, Shared
 from samebits.fleet.host.requests import Requests
@@ -53,6 +54,7 @@ class Owner:
         fail: Callable[[BaseException], None],
         enter: Callable[[Phase], None] = lambda phase: None,
         pause_passes: Callable[[bool], None] = lambda is_paused: None,
+        uploading: Uploading = nullcontext,
     ) -> None:
         self._loop, self._me, self._peers, self._threads = loop, me, peers, threads
         self._shards = shards_of(job.spec)
@@ -71,7 +73,7 @@ class Owner:
             memory,
             updater,
             Rebuilder(job, store, workers, updater, memory),
-            FileWriter(job, store, workers),
+            FileWriter(job, store, workers, uploading),
             SavedTotals(store),
             changed,
             fail,

@@ -13,6 +13,7 @@ from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.host.disk_shares import DiskShares
 from samebits.fleet.host.early_differences import EarlyDifferences, keeps_early_differences
 from samebits.fleet.host.fetches import Fetches
+from samebits.fleet.host.files import Uploading
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.owner import Owner
 from samebits.fleet.host.passes import Passes
@@ -65,6 +66,7 @@ class HostProcess:
         spot_checks: tuple[float, Turns],
         send: Callable[[Report | Differed], None],
         note_move: Callback,
+        uploading: Uploading,
     ) -> None:
         shape, shards = memory.shape, shards_of(job.spec)
         cores = shape.ranks * shape.threads
@@ -110,6 +112,7 @@ class HostProcess:
             loop.throw,
             checks.enter,
             replicas.pause,
+            uploading,
         )
         for_differences = int(DIFFERENCES_IN_MEMORY * shape.spool_bytes)
         for_frames = shape.spool_bytes - for_differences

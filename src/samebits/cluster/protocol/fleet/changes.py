@@ -13,11 +13,12 @@ from samebits.cluster.protocol.context import USABLE_NOTICE, Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.fleet.members import OPEN_STEPS, Change, FleetMembers, Stay
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
+from samebits.cluster.protocol.holdups import leave_out
 from samebits.cluster.protocol.membership import Member, Membership
 from samebits.cluster.protocol.placement import has_judges
 from samebits.cluster.protocol.plans import Peer
 from samebits.cluster.protocol.requests import ChooseLayout
-from samebits.cluster.protocol.stalls import Stalls
+from samebits.cluster.protocol.stalls import FLAPPING
 from samebits.fleet import messages as fleet
 from samebits.fleet.shape import Shape
 from samebits.fleet.table.hosts import FleetHost
@@ -51,7 +52,7 @@ class Changes:
         self._leavers: set[str] = set()  # at work. To be killed is no fault of their machines'.
         self._troubled_at = 0.0
         self._store_back_at = -math.inf
-        self._stalls, self._stepped_at = Stalls(context, membership, tracker), tracker.stepped_at
+        self._stepped_at = tracker.stepped_at
 
     @property
     def staying(self) -> list[str]:
@@ -105,7 +106,7 @@ class Changes:
         if away:
             more = f", and {len(away) - 3} more hosts were lost" if len(away) > 3 else ""
             cause = ", ".join(islice(away.values(), 3)) + more
-            if 2 * len(away) <= len(members.working):  # or the trouble is likely the leader's
+            if 2 * len(away) <= len(members.working) and not membership.is_its_own_link_bad:
                 reason = "it lost touch with the leader again and again"
                 dear = [x for x in away if x not in self._leavers and not self._has_paid(x)]
                 cause += self._policy.on_absence(dear, reason)
@@ -153,28 +154,30 @@ class Changes:
 
     def leave_out_laggards(self) -> list[str]:
         """Quarantines them, as far as the job can spare them."""
-        context, tracker = self._context, self._tracker
+        context, tracker, membership = self._context, self._tracker, self._membership
         if tracker.stepped_at > self._stepped_at:
-            self._stalls.on_step(tracker.stepped_at - self._stepped_at)
+            membership.stalls.on_step(tracker.stepped_at - self._stepped_at)
             self._stepped_at = tracker.stepped_at
-        reason = "kept falling silent and holding up training"
-        flapping = dict.fromkeys(self._stalls.flapping(), reason)
+        flapping = membership.stalls.flapping(membership.members, tracker.workers)
         pongs = (member.pong for member in self._membership.members.values())
         if context.lacks_store and not any(pong.reaches_store for pong in pongs):
             self._store_back_at = context.now
         if context.now < self._store_back_at + context.timeout + tracker.longest_step:
             return []  # Every owner stands still in an outage, and must then catch up.
-        laggards = tracker.laggards() | flapping
-        named = {x: why for x, why in laggards.items() if x in self._members.working}
-        names = []
-        for name, reason in named.items():
-            if not self.can_do_without([name]):
-                continue
-            names.append(name)
-            term = self._policy.leave_out([name], f"it {reason}", round(tracker.longest_step))
-            self._drop([name], f"host {name} {reason}{term}")
-        self.tell_the_left_out(names)
-        return names
+        laggards = tracker.laggards() | dict.fromkeys(flapping, FLAPPING)
+        working = self._members.working
+        causes = leave_out(
+            context,
+            membership,
+            self._policy,
+            {name: reason for name, reason in laggards.items() if name in working},
+            lambda names: names[-1] in working and self.can_do_without(names),
+            round(tracker.longest_step),
+        )
+        for name, cause in causes.items():
+            self._drop([name], cause)
+        self.tell_the_left_out(causes)
+        return list(causes)
 
     def needs_another_leader(self) -> bool:
         """Whether a step waits for this leader's own host, and that is to stay left out.
@@ -242,7 +245,6 @@ class Changes:
             if not change.stays[name].shape:
                 tracker.table.give_back(name)
         self._unfit = (self._unfit & self._membership.members.keys()).difference(change.joiners)
-        self._stalls.forget_old_hosts()
         self.tell_the_table()
 
     def deadline_of(self, member: Member) -> float:

@@ -60,7 +60,7 @@ class FleetCommitter(BaseCommitter):
             self._commit_save(save)
         elif not monitor.running:
             return False
-        elif current and members.is_due(tracker.reached):
+        elif current and members.is_due(tracker.reached, is_last=bool(monitor.steps_down)):
             self._log_members(current)
         elif test := monitor.failed_test():
             logged = partial(monitor.on_failed_test, test)
@@ -114,7 +114,7 @@ class FleetCommitter(BaseCommitter):
     def _on_increment(self) -> None:
         self.tracker.on_increment(committed_chain(self._log.state))
         self._policy.on_saved(self.tracker.workers, self.tracker.idle)
-        self._membership.absent.clear()  # The job has got on without them.
+        self._membership.go_on_without_the_absent()
         self._look_at = self._context.now + 2 * self._context.beat
         news = m.Committed(self.tracker.plan.generation, self.tracker.orders)
         self._membership.tell_all(replace(news, saved=self.tracker.reached))

@@ -123,10 +123,14 @@ class FleetMembers:
         """Has the log and the user told of a change."""
         self._causes.append(cause)
 
-    def is_due(self, step: int) -> bool:
-        """While more hosts are falling silent, it may be this leader that is cut off."""
+    def is_due(self, step: int, is_last: bool) -> bool:
+        """While more hosts are falling silent, it may be this leader that is cut off.
+
+        Its `is_last` entry can't wait, or the next leader wouldn't know that it is left out.
+        """
         is_news = self._causes or self._expired(step)
-        return bool(self.joining or (is_news and not self._membership.has_quiet_member))
+        is_sure = is_last or not self._membership.has_quiet_member
+        return bool(self.joining or (is_news and is_sure))
 
     def change(
         self, state: RunState, current: Generation, step: int, out: tuple[Quarantined, ...]

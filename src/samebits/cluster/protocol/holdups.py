@@ -1,0 +1,60 @@
+"""Leaves out the hosts that hold up the job, in either kind of step."""
+
+from collections.abc import Callable, Mapping
+from statistics import median_low
+
+from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.failure_policy import FailurePolicy
+from samebits.cluster.protocol.membership import Membership
+from samebits.cluster.protocol.tracker import Tracker
+from samebits.fleet.table.debts import WORTH_A_LOSS, Debts
+
+BAD_LINK = "kept losing touch with most other hosts"
+LOSSY = "held up the job with a link that loses packets"
+
+
+def leave_out(
+    context: Context,
+    membership: Membership,
+    policy: FailurePolicy,
+    reasons: Mapping[str, str],
+    can_spare: Callable[[list[str]], bool],
+    cost: float = 0.0,
+) -> dict[str, str]:
+    """Quarantines as many of those hosts as the job can spare, and returns the cause for each.
+
+    A leader with a bad link sees every host as late, so then it is left out in their place.
+    `cost` is the time that it takes to try one again.
+    """
+    if reasons and membership.is_its_own_link_bad:
+        reasons = {context.name: reasons.get(context.name, BAD_LINK)}
+    causes: dict[str, str] = {}
+    for name, reason in reasons.items():
+        if can_spare([*causes, name]):
+            causes[name] = f"host {name} {reason}{policy.leave_out([name], f'it {reason}', cost)}"
+    return causes
+
+
+class LossyLinks:
+    """For lockstep, where every rank waits while TCP sends one frame again and again."""
+
+    def __init__(self, context: Context, tracker: Tracker) -> None:
+        self._context, self._tracker = context, tracker
+        self._debts = Debts()
+        self._ips = {host.name: host.address.rpartition(":")[0] for host in tracker.plan.hosts}
+
+    def find(self) -> list[str]:
+        """Both ends are charged, so a bad link's host owes most. A full network charges all."""
+        context, tracker, ends = self._context, self._tracker, set()
+        for name, activity in tracker.activities.items():
+            if activity.resends_to is not None:
+                peer = tracker.plan.host_of(activity.resends_to)
+                if self._ips[name] != self._ips[peer]:
+                    ends |= {name, peer}
+        self._debts.charge(ends, context.now)
+        if not self._debts.over(WORTH_A_LOSS + context.timeout):  # A cut is found before that.
+            return []
+        debts = {name: self._debts.of.get(name, 0.0) for name in tracker.workers}
+        worst = max(debts, key=lambda name: (debts[name], name != context.name))
+        owed = debts.pop(worst)
+        return [worst] if len(debts) == 1 or owed > 2 * median_low(debts.values()) else []
