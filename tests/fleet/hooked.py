@@ -26,6 +26,7 @@ from samebits.fleet.compute.rank import ComputeRank
 from samebits.fleet.compute.stream import Stream
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.passes import Passes
+from samebits.fleet.host.reports import Reports
 from samebits.fleet.host.weights import WorkingCopies
 from samebits.fleet.table import leaves
 from samebits.job import Job
@@ -115,6 +116,16 @@ def install(traps):
             peers.set_members(peers._members | {name: (address_of(peers.hole), key)})
         real(peers)
 
+    def start_late(rank, *arguments, real=ComputeRank.__init__):
+        time.sleep(2)
+        own("a rank has started").touch()
+        real(rank, *arguments)
+
+    def report(reports, real=Reports._report):
+        if not own("a rank has started").exists():
+            (traps / "an early report").touch()
+        real(reports)
+
     def hold_out(job, sets, real=Job.hold_out):
         job._spec = replace(job._spec, uncapped_sums=False)
         real(job, sets)
@@ -124,6 +135,8 @@ def install(traps):
         switch.turn_on()
     if (traps / "no backups").exists():
         leaves.LATE = leaves.OVERDUE = 1e9
+    if (traps / "late ranks").exists():
+        ComputeRank.__init__, Reports._report = start_late, report
     if (traps / "capped sums").exists():  # as release 0.6.0 began its runs
         Job.hold_out = hold_out
     # A notice starts a thread, so the hosts would be new interpreters, without these hooks.

@@ -31,6 +31,12 @@ def test_a_join(run, copies):
     outlives(run, first, before, [*first, *run.hosts(2)])
 
 
+def test_a_host_reports_only_once_its_ranks_have_passed_their_self_tests(run):
+    run.trap("late ranks").touch()
+    run.train_until(2)
+    assert all(run.fleets) and not run.trap("an early report").exists()
+
+
 def test_a_killed_host(run, copies):
     *survivors, lost = run.begin(3)
     before = processes_of(*survivors)

@@ -2,6 +2,7 @@ import pytest
 
 from samebits.config import LayoutWishes
 from samebits.errors import NoMemory
+from samebits.fleet.choice import shapes_for
 from samebits.fleet.choose_shape import ALL_BLOCKS, choose_shape, memory_of
 from samebits.job import load
 from samebits.layout.layout import HostShape
@@ -44,6 +45,17 @@ def test_a_host_without_a_disk_has_memory_for_the_shards_of_half_the_fleet(spec)
     values = sum(info.real_size for info in spec.graph.parameters)
     state = 3 * 4 * values / 8
     assert chosen(spec, 11, diskless=True).owner_bytes > 2 * state > chosen(spec, 9).owner_bytes
+
+
+@pytest.mark.slow
+def test_a_joiner_gets_the_largest_share_that_it_can_hold_however_few_are_left(spec):
+    def shapes(hosts, joiners=0, gib=11):
+        host = HostShape(8, 8, gib * GIB, True)
+        return shapes_for(spec, [host] * hosts, LayoutWishes(), joiners)
+
+    fewest = next(hosts for hosts in range(2, 17) if shapes(hosts)[0])
+    assert fewest > 4 and shapes(2, joiners=1) == shapes(fewest)[:1]
+    assert shapes(2, joiners=1, gib=2) == [None]
 
 
 def test_a_host_has_a_sum_if_it_has_several_leaves_and_gives_up_nothing_dearer(spec):
