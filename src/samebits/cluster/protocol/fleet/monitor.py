@@ -24,6 +24,7 @@ from samebits.cluster.protocol.wrong_hosts import suspect_of
 from samebits.errors import Diverged, Unavailable
 from samebits.fleet.messages import Report
 from samebits.fleet.table.steps import UnvouchedState
+from samebits.store.checkpoints.retention import is_owed_a_full_save
 from samebits.store.log.entries import RunState
 from samebits.trust.self_tests import FailedTest
 
@@ -251,7 +252,7 @@ class FleetMonitor:
             context.left_out_until = context.now + FIRST_TERM * context.timeout
         others = changes.take_in_joiners(state)
         if (me := self._membership.members.get(context.name)) and me.pong.leaving:
-            self._step_down_if_due(me)
+            self._step_down_if_due(me, state)
         if not others:
             return None
         keeps_the_fleet = not any(changes.bears_on_proof(pong, state) for pong in others)
@@ -259,15 +260,18 @@ class FleetMonitor:
         cause = f"{some([pong.host.name for pong in others])} joined"
         return _Stop(cause, tracker.reached - at_once, keeps_the_fleet)
 
-    def _step_down_if_due(self, me: Member) -> None:
+    def _step_down_if_due(self, me: Member, state: RunState) -> None:
         """An election holds up handovers, and has a step's files and a last save written again.
 
+        It also drops the full save of an earlier step, which no later leader can make.
         The others' signals may be on their way too.
         """
         context, tracker = self._context, self.tracker
         left_at, step = self._left = self._left or (context.now, tracker.reached)
         is_closing = tracker.table.is_closing and tracker.reached == step
-        is_busy = tracker.stopping or is_closing or tracker.table.is_handing_over
+        saving = (each for each in state.checkpoints if tracker.is_saving(each.step))
+        owes_a_save = any(is_owed_a_full_save(state, each) for each in saving)
+        is_busy = tracker.stopping or is_closing or owes_a_save or tracker.table.is_handing_over
         is_early = context.now < left_at + context.beat
         if not is_early and (not is_busy or context.now >= self._changes.steps_down_by(me)):
             self.steps_down = f"the leader {context.name} is leaving"

@@ -221,6 +221,9 @@ class FleetTracker(Tracker):
         elif has_room and (is_dear or is_long(chain, now - self._full_at, self._costs)):
             self._begin_save(interim=True)
 
+    def is_saving(self, step: int) -> bool:
+        return step in self._saves
+
     def is_interim(self, step: int) -> bool:
         return self._saves[step].interim
 
