@@ -40,9 +40,8 @@ class Host:
         sock = self.stack.enter_context(listen(Address(LOOPBACK, 0)))
         self.address = address_of(sock)
         self.peers = Peers(fleet.loop, sock, name, b"secret", self.pair, 1, 60.0, self._on_request)
-        differed = partial(fleet.differed.__setitem__, name)
         where = fleet.loop, toy_spec(), name, self.peers
-        self.judging = Judging(*where, bool, differed, fleet.loop.throw)
+        self.judging = Judging(*where, bool, self._on_difference, fleet.loop.throw)
         self._sound_redo, self.judging._redo = self.judging._redo, self._redo
         self.stack.callback(self.peers.close)
         self.stack.callback(self.judging.close)
@@ -55,6 +54,9 @@ class Host:
         payload = pieces.encode([Piece(capture.recipe, result, capture.inputs)])
         request = Judge(7, turn, KIND, self.member, result, judging.checksum(payload))
         self.judging.submit(Case(request, payload), self.fleet.passed.append)
+
+    def _on_difference(self, found):
+        (self.fleet.unsettled if found.unsettled else self.fleet.differed)[self.name] = found
 
     def _on_request(self, host, header, payload, answer):
         request = msgpack.decode(header, type=Judge)
@@ -76,6 +78,7 @@ class Fleet:
         self.loop = stack.enter_context(closing(Loop()))
         self.loop.throw(TimeoutError("the test hangs"), 120)
         self.passed, self.asked, self.differed = [], [], {}
+        self.unsettled = {}
         self.hosts = {name: Host(self, name) for name in names.split()}
         for host in self.hosts.values():
             stack.callback(host.stack.close)
@@ -147,6 +150,16 @@ def test_both_hosts_of_a_difference_name_the_wrong_one(fleet_of, names, is_the_j
     giver.give()
     assert fleet.named_by(giver.name) == fleet.named_by(judge.name) == wrong.name
     assert giver.judging.differs and judge.judging.differs
+
+
+def test_both_tell_of_it_while_the_third_host_is_silent(fleet_of):
+    fleet = fleet_of("a1 b1 c1")
+    giver, judge = fleet.hosts["a1"], fleet.first_judge_of("a1")
+    third = next(x for x in fleet.hosts.values() if x not in (giver, judge))
+    giver.error, third.on_request = "!", lambda *_: None
+    giver.give()
+    fleet.loop.run(lambda: fleet.asked.count((third.name, "third")) == 2)
+    assert fleet.unsettled.keys() == {giver.name, judge.name} and not fleet.differed
 
 
 def test_two_hosts_name_nobody(fleet_of):

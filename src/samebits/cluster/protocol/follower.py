@@ -8,7 +8,7 @@ from samebits.cluster.protocol.context import STORE_PATIENCE, Context
 from samebits.cluster.protocol.fleet.layouts import plan_for_one_host
 from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.cluster.protocol.requests import ReadLease, TouchStore, WriteProof
-from samebits.cluster.protocol.wrong_hosts import finding_of
+from samebits.cluster.protocol.wrong_hosts import finding_of, finding_of_a_total
 from samebits.fleet.messages import Differed, Report, Table
 
 
@@ -40,7 +40,7 @@ class Follower:
         self._fleet_plan: GenerationPlan | None = None  # that a fleet's processes here began with
         self._led_at = 0.0  # when a leader was last heard, or for a leaver one with a generation
         self._finding: m.Finding | None = None
-        self.unlogged: m.Finding | None = None  # the same, until this host has heard of a void
+        self.unlogged: m.Finding | None = None  # for its machine to keep, until the log has it
         self._greeted = False
         self._term = "", 0.0  # the reason and the end of the last quarantine that was shown
         self._first_generation = self._admitted = 0
@@ -160,7 +160,8 @@ class Follower:
 
     def on_difference(self, found: Differed) -> None:
         hosts = [Peer(host.name, "", (), hostname=host.hostname) for host in found.hosts]
-        self._finding = self.unlogged = finding_of(found.generation, hosts, found.difference)
+        finding = finding_of(found.generation, hosts, found.difference, found.unsettled)
+        self._finding = self.unlogged = finding
         self._answer()
 
     def on_ranks(self, event: m.Progress | m.Trouble | m.Stacks | m.Activity) -> None:
@@ -169,7 +170,8 @@ class Follower:
         if isinstance(event, m.Activity):
             self._activity = event
             return
-        if self._finding and self._finding.generation == event.generation:
+        finding = self._finding
+        if finding and finding.generation == event.generation and not finding.unsettled:
             return  # Nothing that follows a wrong result may be committed.
         checks = event.spot_checks if isinstance(event, m.Stepped) else None
         plan = self._plan
@@ -188,6 +190,8 @@ class Follower:
             self.tell(event)
         elif self._trouble is None or event.order < self._trouble.order:
             self._trouble = event
+            if event.wrong_sums and not self.unlogged:
+                self.unlogged = finding_of_a_total(self._context.setup.me, event, self.step + 1)
             self._answer()
 
     def leave(self, interrupted: bool, deadline: float | None) -> None:
@@ -310,6 +314,8 @@ class Follower:
         if goes_on:
             self._trouble = self._trouble and replace(self._trouble, generation=plan.generation)
             return
+        if self._trouble and self._trouble.wrong_sums:  # Its leader has logged that first.
+            self.unlogged = None
         self._trouble, self._orders = None, Orders(plan.step, outages=self._outages)
         host = [host.name for host in plan.hosts].index(self._context.name)
         if plan.shape:

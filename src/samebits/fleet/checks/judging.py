@@ -93,7 +93,10 @@ def judges_for(me: Member, roster: Roster) -> list[Member]:
 
 
 class Judging:
-    """For the loop's thread. Once a result `differs`, it calls `changed`, and later `differed`."""
+    """For the loop's thread. Once a result `differs`, it calls `changed` and `differed`.
+
+    It calls `differed` again when it has settled that.
+    """
 
     def __init__(
         self,
@@ -217,9 +220,11 @@ class Judging:
         parties = case.request.giver, judge
         hosts = {each.name: each for each in (*parties, *self._roster.members)}
         inquiry = Inquiry(case, tuple(hosts.values()), self._roster.judges, self._ask_and_wait)
+        found = inquiry.unsettled(judge, result)
+        self._differed(found)
 
         def inquire() -> None:
-            differed = inquiry.settle(judge, result)
+            differed = inquiry.settle(found)
             self._loop.soon(partial(self._differed, differed))
 
         processes.in_background(inquire, lambda error: self._loop.soon(partial(self._fail, error)))
@@ -252,15 +257,19 @@ class Inquiry:
         names = [machine_of(each.hostname) for each in hosts]
         self._machines = [names.index(name) for name in names]
 
-    def settle(self, judge: Member, result: Result) -> Differed:
+    def unsettled(self, judge: Member, result: Result) -> Differed:
         request = self._case.request
         original = self._of(0, request.result)
         checker = self._of([each.name for each in self._hosts].index(judge.name), result)
-        difference = self._with_third(Difference(request.turn, request.kind, original, checker))
+        difference = Difference(request.turn, request.kind, original, checker)
+        return Differed(request.generation, self._hosts, difference, unsettled=True)
+
+    def settle(self, found: Differed) -> Differed:
+        difference = self._with_third(found.difference)
         if difference.third and not difference.wrong:
-            examined = self._examined(original), self._examined(checker)
+            examined = self._examined(difference.original), self._examined(difference.checker)
             difference = replace(difference, original=examined[0], checker=examined[1])
-        return Differed(request.generation, self._hosts, difference)
+        return Differed(found.generation, self._hosts, difference)
 
     def _with_third(self, difference: Difference) -> Difference:
         """A third that is lost leaves its place to the next."""
