@@ -136,9 +136,15 @@ class FleetRanks(Ranks):
         except (Unavailable, Damaged) as error:  # The chain may be one that has just been retired.
             self._failing_since = self._failing_since or self.now
             if self.now > self._failing_since + self.world.timeout:
-                is_damage = isinstance(error, Damaged)
-                self.step = self.toy.loaded if is_damage else self.step
-                self.trouble("damaged" if is_damage else "error", str(error), error.exit_code)
+                if isinstance(error, Damaged):
+                    self.finds_damaged(self.toy.reading, error)
+                else:
+                    self.trouble("error", str(error), error.exit_code)
+
+    def finds_damaged(self, part, error):
+        about = self.plan.generation, "damaged", protocol.Failure.of(error), part.step - 1
+        self.host.deliver(protocol.Trouble(*about, part=part))
+        self.die()
 
     def _judge(self):
         """Each host checks one kind of piece of the one before it, in the next step."""
@@ -169,7 +175,7 @@ class FleetRanks(Ranks):
 class OwningHost(ToyHost):
     """Each of its `Owned` has `states` by step, the `next` one, and `files` by their place."""
 
-    loaded = 0  # the step of the last part of a chain that it could read
+    reading = None  # the last part of a chain that it began to read
 
     def _result(self, leaf):
         return m.LeafResult(3.0, 3, {}, (), self.leaf_seconds)
@@ -208,11 +214,11 @@ class OwningHost(ToyHost):
         owned.step, owned.prepared = step, None
 
     def _rebuild(self, shard, step):
-        blocks, self.loaded = {id: id + 1 for id in range(BLOCKS)}, 0
+        blocks = {id: id + 1 for id in range(BLOCKS)}
         for part in self.table.commit.chain:
             if part.step <= step:
+                self.reading = part
                 blocks = read_part(self.world.host.store, part, blocks)
-                self.loaded = part.step
         self.moves += 1
         return blocks_in(shard, blocks)
 

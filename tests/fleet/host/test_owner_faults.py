@@ -220,8 +220,8 @@ def test_a_rebuild_has_one_array_for_all_steps_on_its_way(tmp_path, monkeypatch)
     assert len(arrays) == owned
 
 
-@pytest.mark.parametrize(("part", "loaded"), [(0, 0), (1, 0), (2, 1)])
-def test_an_heir_names_the_damaged_part_of_its_chain(part, loaded, tmp_path):
+@pytest.mark.parametrize("part", range(3))
+def test_an_heir_names_the_damaged_part_of_its_chain(part, tmp_path):
     with Fleet(recorded(), tmp_path) as fleet:
         fleet.stop_at(2)
         (file,) = Path(tmp_path, fleet.chain[part].folder).glob(f"{matrix().number:05d}-*")
@@ -229,7 +229,7 @@ def test_an_heir_names_the_damaged_part_of_its_chain(part, loaded, tmp_path):
         fleet.kill(fleet.owner_of(matrix().number).name)
         with pytest.raises(ChainDamaged, match=file.name) as raised:
             fleet.go_on()
-        assert raised.value.loaded == loaded
+        assert raised.value.part == fleet.chain[part]
 
 
 def test_a_chain_that_is_deleted_during_a_rebuild_is_no_damage(tmp_path):

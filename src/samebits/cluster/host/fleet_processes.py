@@ -101,7 +101,7 @@ class _HostMain:
 def _trouble(context: FleetContext, who: str, error: BaseException) -> Trouble:
     failure, generation = Failure.of(processes.portable(error, who)), context.plan.generation
     if isinstance(error, ChainDamaged):
-        return Trouble(generation, "damaged", failure, error.loaded)
+        return Trouble(generation, "damaged", failure, error.part.step - 1, part=error.part)
     if isinstance(error, MissedHash):
         return Trouble(generation, "error", failure, error.step, missed_hash=True)
     if isinstance(error, WrongSums):

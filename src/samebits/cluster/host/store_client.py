@@ -25,6 +25,7 @@ from samebits.store.checkpoints.spares import find_spares, set_aside_for_recheck
 from samebits.store.evidence.children import Notes
 from samebits.store.log.downtime import stores_date, times_at
 from samebits.store.log.earlier_tries import results_to_repeat
+from samebits.store.log.endings import still_damaged
 from samebits.store.log.entries import Entry, Generation, RunState
 from samebits.store.log.held_out import HeldOut, with_held_out
 from samebits.store.log.lease import read_lease, write_lease
@@ -94,6 +95,8 @@ class StoreClient:
             case requests.ReadPast():
                 savers: tuple[str, ...] = self._hint(self._savers, ())
                 return last_generation(self._store), savers
+            case requests.ReadDamage(damaged):
+                return still_damaged(self._log, self._decoded_spec, damaged)
             case requests.FindMended():
                 return set_aside_for_rechecks(self._log)
             case requests.FindSpares(before):

@@ -13,12 +13,12 @@ from msgspec import Struct
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.bisection import Bisection
 from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.damage import Miss, blames_the_part, part_of, readers_of
 from samebits.cluster.protocol.failure_rules import (
     RULES,
     Case,
     Rule,
     lasting_failure,
-    may_be_a_wrong_increment,
     way_of,
 )
 from samebits.cluster.protocol.lineups import lineups
@@ -27,7 +27,7 @@ from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.cluster.protocol.quarantine import Quarantine
 from samebits.cluster.protocol.restarts import Restarts
 from samebits.cluster.protocol.wrong_hosts import doubt_among, in_doubt
-from samebits.errors import Unavailable
+from samebits.errors import Diverged, Unavailable
 from samebits.store.checkpoints.chains import built_on
 from samebits.store.checkpoints.spares import Spares, best_first
 from samebits.store.log.entries import RunState
@@ -63,6 +63,7 @@ class FailurePolicy:
         # None from each new damage until they have been listed.
         self.spares: Spares | None = None if self.damaged else Spares()
         self.missed_digest: Checkpoint | None = None  # in a fleet, which then checks every part
+        self.owners: list[str] = []  # of each shard, as the last fleet ended
         self._cases: dict[tuple[str, object], Case] = {}
         self._proven: set[str] = set()  # the hosts of the last checkpoint whose work is in any
         self._link_ends: set[str] = set()
@@ -198,16 +199,26 @@ class FailurePolicy:
         self, plan: GenerationPlan, troubles: dict[str, m.Trouble], state: RunState
     ) -> Verdict:
         """`troubles` are by host. The one under "" is the leader's, and points at no host."""
-        host, trouble = min(troubles.items(), key=lambda item: (item[1].order, item[1].step))
+        needed = {name: x for name, x in troubles.items() if x.part in (None, *plan.chain)}
+        host, trouble = min(
+            (needed or troubles).items(), key=lambda item: (item[1].order, item[1].step)
+        )
         way, failure = way_of(trouble), trouble.failure
         text = summary(failure.text)
         cause = f"on host {host}, {text}" if len(plan.hosts) > 1 and host else text
-        alike = sorted(name for name, t in troubles.items() if name and way_of(t) == way)
+        part = part_of(trouble, plan)
+        alike = sorted(
+            name
+            for name, each in troubles.items()
+            if name and way_of(each) == way and part_of(each, plan) == part
+        )
         if trouble.kind == "link":
             if state.position > plan.step:
                 self._cut_off, self._cut_at = [], None
             ends = [name for name, t in troubles.items() for name in (name, plan.host_of(t.peer))]
             return Verdict(cause + self._on_link(ends, plan, text))
+        if not needed:  # A full save has since taken the damaged part out of the chain.
+            return Verdict(cause)
         if trouble.kind == "paused":
             return Verdict(cause + self.on_absence(alike, text))
         if not plan.fleet or troubles.keys() & {"", *self._seniors(plan)}:
@@ -217,12 +228,18 @@ class FailurePolicy:
             text = f"{self._unsaved} generations failed without a save. The last time, {cause}."
             return Verdict(end=m.Failure(text, Unavailable.exit_code))
         case = self._case(trouble, plan, state)
-        if may_be_a_wrong_increment(case, plan, trouble):
-            if case.tries > 1:
+        if part and trouble.shared:
+            readers = self._readers(plan)
+            places = self.owners if plan.fleet else plan.workers
+            case.misses.append(Miss(failure.text, tuple(readers.get(x, x) for x in places)))
+            if part.is_increment and blames_the_part(case.misses):
+                self.quarantine.acquit(case.on_trial)
                 return self._on_confirmed(case, plan, trouble, text, state)
-            self.move_round()
-            return Verdict(text)
-        if trouble.shared or way[0] == "not finite" or (trouble.kind == "stuck" and not alike):
+            if part.is_increment and case.tries == 1 and len(plan.workers) > 1:
+                self.move_round()
+                return Verdict(text)
+        is_shared = trouble.shared or trouble.wrong_sums  # Any sender can spoil a total.
+        if is_shared or way[0] == "not finite" or (trouble.kind == "stuck" and not alike):
             return self._judge_shared(case, plan, trouble, state)
         lacked_rows = self._lacked_rows(plan, trouble, state)
         if lacked_rows and self._has_an_untried_script(plan):
@@ -235,6 +252,17 @@ class FailurePolicy:
             self.quarantine.acquit(case.witnesses.keys() | case.on_trial)
             return self._on_confirmed(case, plan, trouble, cause, state)
         return self._contain(case, plan, {name: troubles[name] for name in alike}, cause)
+
+    def shunned(self, plan: GenerationPlan) -> list[set[str]]:
+        """For each shard, the hosts that had better not own it in a load that is tried again."""
+        cases = (case for (_, part), case in self._cases.items() if part in plan.chain)
+        last = next((case.misses[-1].readers for case in cases if case.misses), ())
+        readers = self._readers(plan)
+        return [{name for name in readers if readers[name] == each} for each in last]
+
+    def _readers(self, plan: GenerationPlan) -> dict[str, str]:
+        hosts = (member.pong.host for member in self._membership.members.values())
+        return readers_of([*plan.hosts, *hosts])
 
     def _lacked_rows(self, plan: GenerationPlan, trouble: m.Trouble, state: RunState) -> bool:
         """Whether the ranks came to a new step with no feed's function. No host is to blame."""
@@ -258,9 +286,8 @@ class FailurePolicy:
         }
         way, code = way_of(trouble)
         # Memory runs out at the same step each time, and preemption strikes at any.
-        detail = {"damaged": plan.checkpoint, "killed": trouble.step}.get(way, code)
-        new = Case(state.step, state.saved, trouble.failure.text, tuple(plan.workers))
-        case = self._cases.setdefault((way, detail), new)
+        detail = {"damaged": part_of(trouble, plan), "killed": trouble.step}.get(way, code)
+        case = self._cases.setdefault((way, detail), Case(state.step, state.saved))
         case.tries += 1
         return case
 
@@ -273,6 +300,10 @@ class FailurePolicy:
         if all(name in self.quarantine for name in names):  # No other jury could be found.
             hosts.difference_update(plan.sitting_out)
         hosts.update(plan.workers)  # One just lost has yet to agree.
+        if rule.first_hand:  # A machine's hosts all read through one cache.
+            readers = self._readers(plan)
+            case.readers.update(readers.get(name, name) for name in names)
+            case.groups = min(case.groups, len(case.readers))
         trusted = self._is_trusted(case, plan, rule, self._proven & hosts)
         agreed = case.witnesses.keys() >= hosts or (case.groups >= rule.groups and trusted)
         return agreed and case.tries >= rule.tries
@@ -301,8 +332,8 @@ class FailurePolicy:
 
         If neighbours' work is bad, no two generations fail on wholly different hosts.
         """
-        if plan.fleet:  # Its hosts have no places.
-            return False
+        if plan.fleet or (rule.first_hand and len(case.readers) < rule.groups):
+            return False  # The hosts have no places, or are all of one machine.
         tries = max(rule.tries, FEWEST_PLACES)
         if not any(name in self.quarantine and case.witnesses[name] >= tries for name in names):
             return False
@@ -311,11 +342,16 @@ class FailurePolicy:
     def _on_confirmed(
         self, case: Case, plan: GenerationPlan, trouble: m.Trouble, cause: str, state: RunState
     ) -> Verdict:
-        if trouble.kind != "damaged" or plan.checkpoint is None:
+        if not (part := part_of(trouble, plan)):
             failure = lasting_failure(trouble, case.tries, state.step, cause)
             return Verdict(end=failure, step=trouble.step + 1)
-        part = next((each for each in plan.chain if each.step > trouble.step), plan.checkpoint)
         text = trouble.failure.text
+        if trouble.shared and not blames_the_part(case.misses, has_tried_all=True):
+            text = (
+                f"The hosts got several digests in loading step {part.step}, so one of them"
+                " computes wrongly. Go on with other machines, or with some to spare."
+            )
+            return Verdict(end=m.Failure(text, Diverged.exit_code))
         self.damaged |= dict.fromkeys([part, *built_on(state, part)], text)
         self.spares = None
         return Verdict(f"the checkpoint of step {part.step} is damaged: {text}")
@@ -351,16 +387,22 @@ class FailurePolicy:
     ) -> Verdict:
         """A hang or a bad total shows on every host. Its source is found by leaving some out."""
         text, is_hang = summary(trouble.failure.text), trouble.kind == "stuck"
-        members, first_name = self._membership.members, self._membership.first_name
+        members, readers = self._membership.members, self._readers(plan) if case.misses else {}
         fewest = self._context.setup.settings.cluster.min_hosts
+        fewest = max(1, fewest - len(readers) + len(set(readers.values())))
+
+        def unit(name: str) -> str:
+            """What takes a turn to be left out. After a missed digest that is a whole machine."""
+            return self._membership.first_name(readers.get(name, name))
+
         case.bisection = case.bisection or Bisection(
             fewest, RULES[way_of(trouble)[0]].tries, is_hang
         )
         trial = case.bisection.next_trial(
-            set(map(first_name, plan.workers)),
-            list(map(first_name, self._newcomers(plan))),
-            set(map(first_name, members)),
-            set(map(first_name, self._proven)),
+            set(map(unit, plan.workers)),
+            list(map(unit, self._newcomers(plan))),
+            set(map(unit, members)),
+            set(map(unit, self._proven)),
         )
         if trial is None or (len(members) == len(plan.workers) == 1 and trouble.kind == "error"):
             self.quarantine.acquit(case.on_trial)
@@ -368,8 +410,8 @@ class FailurePolicy:
             if verdict.end and is_hang and len(members) > 1 and not case.bisection.blames_the_job:
                 return Verdict(end=m.Failure(verdict.end.text, Unavailable.exit_code))
             return verdict
-        out = sorted((name for name in members if first_name(name) in trial), reverse=True)
-        self.quarantine.acquit(name for name in case.on_trial if first_name(name) not in trial)
+        out = sorted((name for name in members if unit(name) in trial), reverse=True)
+        self.quarantine.acquit(name for name in case.on_trial if unit(name) not in trial)
         case.on_trial.update(out)
         return Verdict(text + self.leave_out(out, text, self._cost(trouble)))
 

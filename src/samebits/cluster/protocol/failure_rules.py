@@ -2,13 +2,12 @@
 
 from collections import Counter
 from dataclasses import dataclass, field
-from operator import ne
 
 from msgspec import Struct
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.bisection import Bisection
-from samebits.cluster.protocol.plans import GenerationPlan
+from samebits.cluster.protocol.damage import Miss
 from samebits.errors import Diverged, NonFinite, Unavailable
 
 
@@ -52,11 +51,11 @@ class Case:
 
     step: int
     saved: int
-    first_text: str
-    first_places: tuple[str, ...]  # the hosts of the first, in order
     tries: int = 0
     groups: int = 0
     witnesses: Counter[str] = field(default_factory=Counter)
+    readers: set[str] = field(default_factory=set)  # what the witnesses of damage count as
+    misses: list[Miss] = field(default_factory=list)
     bisection: Bisection | None = None
     on_trial: set[str] = field(default_factory=set)  # left out only to see if that helps
 
@@ -65,21 +64,6 @@ def way_of(trouble: m.Trouble) -> tuple[str, int]:
     """What two failures have in common if they are the same: a key of `RULES`, and a code."""
     code = trouble.failure.exit_code
     return ERRORS.get(code, "error") if trouble.kind == "error" else trouble.kind, code
-
-
-def may_be_a_wrong_increment(case: Case, plan: GenerationPlan, trouble: m.Trouble) -> bool:
-    """Whether an increment missed its digest, for the first time or just as it did then.
-
-    A bad core errs on other rows in another place. So if the hosts get the same digest again with
-    each in another place, the error was made when the step was trained.
-    """
-    part = next((each for each in plan.chain if each.step > trouble.step), None)
-    if not (trouble.shared and part and part.is_increment and len(plan.workers) > 1):
-        return False
-    have_moved = all(map(ne, case.first_places, plan.workers))
-    have_stayed = set(case.first_places) <= set(plan.workers)
-    is_repeated = have_moved and have_stayed and trouble.failure.text == case.first_text
-    return case.tries == 1 or is_repeated
 
 
 def lasting_failure(trouble: m.Trouble, tries: int, step: int, cause: str) -> m.Failure:

@@ -305,6 +305,12 @@ class Leader:
     def _on_past(self, past: tuple[int, tuple[str, ...]]) -> None:
         self._gatherer.last_generation, savers = past
         self._policy.restore(savers)
+        if self._setup.damaged:
+            self._log.ask(requests.ReadDamage(self._setup.damaged), self._on_damage)
+
+    def _on_damage(self, damaged: dict[parts.Checkpoint, str]) -> None:
+        self._context.setup = replace(self._setup, damaged=damaged)
+        self._policy.damaged = dict(damaged)
 
     def _review(self, monitor: GenerationMonitor | FleetMonitor) -> None:
         """Every host has ended its ranks. End the job, or dismiss the hosts at fault and go on."""
@@ -316,6 +322,8 @@ class Leader:
             self._gatherer.start_at += self._context.beat
         if not monitor.tracker.plan.only_hands_over:  # Its load leads to no step.
             self._policy.restarts.on_end(monitor.tracker.ready)
+        if isinstance(monitor, FleetMonitor):
+            self._policy.owners = monitor.tracker.table.owners
         verdict = monitor.verdict(self._log.state)
         if isinstance(monitor, FleetMonitor):
             self._gatherer.fleet = monitor.tracker.plan.fleet * monitor.keeps_the_fleet
@@ -399,6 +407,7 @@ class Leader:
         is_broken = self._has_lost_a_file and not fleet.shapes
         has_missed = bool(fleet.shapes) and self._policy.missed_digest in plan.chain
         tracker = FleetTracker(context, plan, history, fleet, is_broken, has_missed)
+        tracker.table.shun(self._policy.shunned(plan))
         members = FleetMembers(context, membership, begin, fleet.shapes)
         monitor = FleetMonitor(context, membership, self._policy, members, tracker)
         members.start(members.working, plan)

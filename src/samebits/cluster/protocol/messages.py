@@ -12,6 +12,7 @@ from samebits.results.scripts import Script
 from samebits.results.spot_checks import Round
 from samebits.store.checkpoints.shards import Shard
 from samebits.store.log.loading import Loading
+from samebits.store.log.parts import Checkpoint
 from samebits.trust.faults import Finding as Finding
 
 _KINDS = (errors.Refused, errors.Damaged, errors.Diverged, errors.NonFinite, errors.Unavailable)
@@ -130,7 +131,8 @@ class Trouble(Struct, frozen=True, tag=True):
     """A rank can't go on. `step` is the last one that it finished. The kinds are:
 
     - "error": it raised `failure`;
-    - "damaged": it found the checkpoint damaged while loading it, in the part after `step`;
+    - "damaged": it found the checkpoint damaged while loading it, in the part after `step`. A
+      fleet's chain changes, so its hosts name that `part`;
     - "crashed": it died by itself, as in a segmentation fault;
     - "killed": something outside it sent SIGKILL or SIGTERM;
     - "paused": it was stopped for longer than the time-out;
@@ -154,6 +156,7 @@ class Trouble(Struct, frozen=True, tag=True):
     missed_hash: bool = False
     wrong_sums: bool = False
     adds_wrongly: bool = False
+    part: Checkpoint | None = None
 
     @property
     def is_wrong_result(self) -> bool:

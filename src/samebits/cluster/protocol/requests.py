@@ -66,6 +66,12 @@ class ReadPast(Request, frozen=True):
     """Answers with the highest generation that has a folder, and the last checkpoint's hosts."""
 
 
+class ReadDamage(Request, frozen=True):
+    """Answers with those of these checkpoints that the log keeps, and that are still damaged."""
+
+    damaged: dict[Checkpoint, str]
+
+
 class FindMended(Request, frozen=True):
     """Answers with the checkpoints that were set aside, and that a recheck could start from."""
 

@@ -47,9 +47,9 @@ AHEAD_VALUES = 1 << 25  # whose coded sums a rebuild reads before it needs them,
 
 
 class ChainDamaged(Damaged):
-    """The chain's part after step `loaded` is damaged. That is 0 for its base."""
+    """That `part` of a chain is damaged."""
 
-    loaded = 0
+    part: Checkpoint
 
 
 class MissedHash(Diverged):
@@ -153,7 +153,7 @@ class Rebuilder:
         kept = sorted({*steps}.intersection(unsaved) | {steps[-1]})
         if not (start and start.step in steps and start.step <= kept[0]):
             is_kept = steps[0] in kept or not shard.info.trainable
-            start = _noting_damage(0, partial(self._base, shard, chain, is_kept))
+            start = _noting_damage(chain.parts[0], partial(self._base, shard, chain, is_kept))
         if not shard.info.trainable:
             return [with_step(start, step) for step in kept]
 
@@ -163,7 +163,7 @@ class Rebuilder:
             return logged, logged.read([shard.blocks])[0]
 
         later = range(steps.index(start.step) + 1, len(steps))
-        reads = (partial(_noting_damage, steps[at - 1], partial(read, at)) for at in later)
+        reads = (partial(_noting_damage, chain.parts[at], partial(read, at)) for at in later)
         sums = _ahead(map(self._workers.reads.submit, reads), max(1, AHEAD_VALUES // shard.size))
         state, found = start, [start] * (start.step in kept)
         del start
@@ -171,7 +171,7 @@ class Rebuilder:
             if not is_wanted():
                 return []
             forward = partial(self._go_forward, state, logged, rows, kept)
-            work = partial(_noting_damage, state.step, forward)
+            work = partial(_noting_damage, chain.parts[steps.index(state.step) + 1], forward)
             state = self._updater.submit(logged.spec, shard, work, REBUILD).result()
             found += [state] * (state.step in kept)
         return found
@@ -284,10 +284,10 @@ def _ahead(futures: Iterable[Future[Result]], count: int) -> Iterator[Result]:
         yield pending.popleft().result()
 
 
-def _noting_damage(loaded: int, read: Callable[[], Result]) -> Result:
+def _noting_damage(part: Checkpoint, read: Callable[[], Result]) -> Result:
     try:
         return read()
     except Damaged as error:
         damage = ChainDamaged(str(error))
-        damage.loaded = loaded
+        damage.part = part
         raise damage from None

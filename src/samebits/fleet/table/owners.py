@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import product
 from typing import NamedTuple
 
@@ -32,7 +32,8 @@ class Owners:
     """`of` has each shard's ownership. `handed` has the tenure that its donor had.
 
     A tenure ends with its host's stay, and the shard then has no owner until it fits somewhere.
-    No move takes a host past its entry in `capacities`, in values.
+    No move takes a host past its entry in `capacities`, in values. A shard's first owner is none of
+    the hosts that are `shunned` for it, as far as they can be spared.
     """
 
     def __init__(self, spec: Spec, next_serial: Callable[[], Serial]) -> None:
@@ -42,6 +43,7 @@ class Owners:
         self.of = [Ownership("", Serial())] * len(self._loads)
         self.handed: dict[int, Serial] = {}
         self.capacities: Mapping[str, int] = {}
+        self.shunned: Sequence[Collection[str]] = ()
         numbers = range(len(self._loads))
         self._largest_first = sorted(numbers, key=lambda shard: -self._loads[shard].work)
 
@@ -73,6 +75,9 @@ class Owners:
             if owner.host and not is_here(owner.host):
                 self.renew(shard, "")
         heirs = self.heirs(staying, has_state) if staying else {}
+        if staying and self.shunned:
+            self.shunned = ()
+            heirs = heirs or self.heirs(staying, has_state)
         for shard, heir in (heirs or {}).items():
             self._move(shard, heir, hands_over=has_state(shard))
         return heirs is not None
@@ -99,7 +104,8 @@ class Owners:
             ]
             if not burdens:
                 return None
-            *_, heir = min(burdens)
+            shunned = self.shunned[shard] if shard < len(self.shunned) else ()
+            *_, heir = min([each for each in burdens if each[-1] not in shunned] or burdens)
             loads[heir] = loads[heir].plus(load)
             acquiring[heir] = acquiring[heir].plus(load)
             heirs[shard] = heir

@@ -101,6 +101,15 @@ class FleetTable:
         return self._steps.is_vouched
 
     @property
+    def owners(self) -> list[str]:
+        """The host of each shard."""
+        return [owner.host for owner in self._owners.of]
+
+    def shun(self, hosts: Sequence[set[str]]) -> None:
+        """Gives each shard another first owner than these, as far as the rest have room."""
+        self._owners.shunned = hosts
+
+    @property
     def is_saving(self) -> bool:
         return bool(self._saves)
 

@@ -87,6 +87,12 @@ class Directory:
         with self._opened(name) as file:
             return 0 if file is None else _transfer(os.preadv, file, offset, parts)
 
+    def uncache(self, name: str) -> None:
+        """Has the next read come from the disk, since a page of the cache may have changed."""
+        with suppress(OSError), self._opened(name) as file:
+            if file is not None:
+                os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+
     def size(self, name: str) -> int | None:
         with self._opened(name) as file:
             return None if file is None else os.fstat(file).st_size

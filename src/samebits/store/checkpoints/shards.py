@@ -10,6 +10,7 @@ from msgspec import Meta, Struct, field
 from xxhash import xxh3_128
 
 from samebits.errors import Damaged, Diverged, Unavailable
+from samebits.store.backends.directory import Directory
 from samebits.store.backends.files import Buffer, Store, as_bytes, in_threads, read_twice
 from samebits.store.hashed import CHECKPOINT_FORMAT
 from samebits.store.log.parts import Number, checkpoint_folder
@@ -359,5 +360,8 @@ def _table_checksum(blocks: Sequence[StoredBlock]) -> str:
 
 
 def _damaged(store: Store, shard: Shard, problem: str) -> Damaged:
+    """A second read counts for nothing if it gets the same cached pages, so it drops those."""
+    if isinstance(store.backend, Directory):
+        store.backend.uncache(shard.name)
     advice = " It holds frozen weights, which `samebits recover` rebuilds." * shard.frozen
     return Damaged(f"The shard {store.path(shard.name)} {problem}.{advice}")

@@ -6,10 +6,13 @@ from samebits.compat.old_generations import require_no_earlier_generation
 from samebits.errors import Damaged, SamebitsError, Unavailable
 from samebits.spec import Spec
 from samebits.store.backends.files import Store
+from samebits.store.checkpoints.chains import chain_of
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.checkpoints.folders import list_folders
+from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.retention import is_garbage, kept_for_good
+from samebits.store.checkpoints.shards import check_shard
 from samebits.store.log.entries import Pinned
 from samebits.store.log.lease import require_no_other_release
 from samebits.store.log.parts import Checkpoint
@@ -35,6 +38,28 @@ def damage_at_the_end(store: Store, spec: Spec, until: int | None) -> dict[Check
             break
         damage[checkpoint] = problem
     return damage
+
+
+def still_damaged(log: RunLog, spec: Spec, damage: dict[Checkpoint, str]) -> dict[Checkpoint, str]:
+    """What is left of `damage_at_the_end`, since its files may have been replaced."""
+    kept = (each for each in damage if each in log.state.checkpoints)
+    found = {
+        each: _damage_named_in(damage[each], log, each) or _damage_of(log.store, spec, each)
+        for each in kept
+    }
+    return {each: text for each, text in found.items() if text}
+
+
+def _damage_named_in(text: str, log: RunLog, checkpoint: Checkpoint) -> str:
+    """Reads only the shards that were damaged, which spares a leader most of a large state."""
+    try:
+        for part in chain_of(log.state, checkpoint):
+            for shard in read_manifest(log.store, part).shards:
+                if shard.name in text:
+                    check_shard(log.store, shard)
+    except Damaged:
+        return text
+    return ""
 
 
 def _damage_of(store: Store, spec: Spec, checkpoint: Checkpoint) -> str:

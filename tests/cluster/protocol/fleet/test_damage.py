@@ -1,0 +1,76 @@
+"""No one machine has a checkpoint called damaged, and the verdict is on the part that was read."""
+
+import pytest
+from msgspec.structs import replace
+
+from samebits.cluster.protocol.plans import Peer
+from samebits.config import Checkpoints
+from samebits.errors import Damaged, Diverged
+from tests.cluster.protocol.fleet.scenes import go_on, state_of, training
+from tests.cluster.simulation import fleet_hosts, scenes
+from tests.cluster.simulation.schedules import ILLNESSES
+from tests.cluster.simulation.world import Host
+
+NO_FULL_SAVES = Checkpoints(seconds=1e6, keep_every=0)
+
+
+def resumed_on(world, machines):
+    """Each letter is a host's machine. The first of them is bad."""
+    for host in world.hosts:
+        host.kill()
+    for machine in machines:
+        name = f"h{len(world.hosts):03d}"
+        Host(world, joining=True, me=Peer(name, f"at-{name}", (1,), hostname=machine))
+    return world.hosts[-len(machines) :][: machines.count(machines[0])]
+
+
+def rebuilds_wrongly(bad, monkeypatch):
+    def rebuild(self, shard, step, real=fleet_hosts.OwningHost._rebuild):
+        errs = self.world.host in bad and len(self.table.commit.chain) > 1
+        return {id: value ^ errs for id, value in real(self, shard, step).items()}
+
+    monkeypatch.setattr(fleet_hosts.OwningHost, "_rebuild", rebuild)
+
+
+@pytest.mark.parametrize("machines", ["xab", "xxab", "xxxab"])
+def test_a_machine_that_goes_through_a_chain_wrongly_is_left_out(machines, monkeypatch):
+    world = training(checkpoint=NO_FULL_SAVES, min_hosts=2)
+    rebuilds_wrongly(resumed_on(world, machines), monkeypatch)
+    go_on(world, 3, seconds=120)
+    assert not state_of(world).damaged and not world.promises.redone
+
+
+def test_if_the_job_cannot_spare_it_the_chain_is_not_blamed(monkeypatch):
+    world = training(3, checkpoint=NO_FULL_SAVES, min_hosts=3)
+    world.excuses.add(Diverged)
+    rebuilds_wrongly(resumed_on(world, "xab"), monkeypatch)
+    world.finish()
+    ((kind, text),) = scenes.errors(world.hosts[-3:])
+    assert kind is Diverged and "several digests" in text and not state_of(world).damaged
+
+
+@pytest.mark.parametrize("training", [training, scenes.training], ids=["fleet", "lockstep"])
+def test_hosts_of_one_machine_that_misread_are_one_witness(training):
+    world = training(4, checkpoint=replace(NO_FULL_SAVES, every=2, keep=9))
+    world.excuses.add(Damaged)
+    world.run(2)
+    saved, step = state_of(world).latest, world.promises.step
+    for host in resumed_on(world, "xxab"):
+        host.illness = ILLNESSES["misreads"]
+    assert world.run(60, lambda: world.promises.step > step + 3)
+    assert min(each.checkpoint.step for each in world.promises.generations[1:]) >= saved.step
+
+
+@pytest.mark.parametrize("part", [0, -1], ids=["base", "increment"])
+def test_damage_in_an_old_chain_is_not_pinned_on_the_full_save_after_it(part):
+    world = training(5, checkpoint=replace(NO_FULL_SAVES, every=8))
+    old = world.leader.ranks.toy.table.commit.chain[part]
+    assert world.run(30, lambda: state_of(world).full_checkpoints)
+    for host in world.hosts:
+        host.ranks.toy.leaf_seconds = 10.0
+    world.run(2)
+    for heir in scenes.members(world)[:2]:
+        heir.ranks.finds_damaged(old, Damaged("A shard is missing."))
+        world.run(3)
+    go_on(world, 2, seconds=90)
+    assert len(world.promises.generations) == 1 and not state_of(world).damaged
