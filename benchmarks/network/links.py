@@ -16,11 +16,12 @@ from samebits.system import pages
 from samebits.system.loop import Loop
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
 from samebits.transport.key_pairs import KeyPair
-from samebits.transport.mesh import Mesh
+from samebits.transport.mesh import Mesh, RankKeys
 
 SIZES = 256, 160 << 10, 8 << 20
 MEMORY = 256 << 20  # more than the caches hold
 SECRET, PAIR = b"secret", KeyPair(bytes(32))
+KEYS = RankKeys.shared(2)
 
 
 def plain_socket(side, listeners, payloads):
@@ -39,7 +40,8 @@ def plain_socket(side, listeners, payloads):
 
 def mesh(side, listeners, payloads):
     loop = Loop()
-    ours = Mesh(loop, side, listeners[side], [*map(address_of, listeners)], SECRET, loopback=True)
+    addresses = [*map(address_of, listeners)]
+    ours = Mesh(loop, side, listeners[side], addresses, SECRET, keys=KEYS, loopback=True)
     threading.Thread(target=loop.run, daemon=True).start()
     if side == 0:
         ours.receive(1, 0, "ready").wait()

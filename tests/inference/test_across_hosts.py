@@ -2,6 +2,7 @@ import json
 import math
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -16,6 +17,7 @@ from samebits.inference.opening import open_model
 from samebits.inference.scratch import Results
 from samebits.inference.weights import load_weights
 from samebits.store import open_store
+from samebits.transport.addresses import LOOPBACK, Address
 from tests.inference.hosts import Hosts, output, resume, wait_until_paused
 from tests.inference.runs import SEQ, classifier_run, config, points
 from tests.store.servers import minio, s3_url  # noqa: F401
@@ -262,5 +264,27 @@ def test_a_spare_leaves_only_ten_minutes_after_the_last_group_has_died(tmp_path,
     clock.sleep = sleep
     monkeypatch.setattr(splitting, "time", clock)
     with pytest.raises(samebits.Unavailable, match="hosts came"):
-        splitting._addresses(split, 2, lambda _: None)
+        splitting._hosts(split, 2, lambda _: None)
     assert clock.now == 3600 + 660
+
+
+def test_each_host_of_a_split_model_has_a_key_that_no_store_holds(tmp_path, monkeypatch):
+    def keys_of_a_host(_):
+        results = Results(open_store(tmp_path), "results")
+        split = splitting.Split(results, None, None, 2, 1, Address(LOOPBACK, 0), splitting.PATIENCE)
+        return splitting._join(split, lambda _: None).keys
+
+    def mesh(loop, rank, listener, *_, keys=None, **options):
+        loop.close()
+        listener.close()
+        return SimpleNamespace(keys=keys, fail=None)
+
+    monkeypatch.setattr(splitting, "Mesh", mesh)
+    monkeypatch.setattr(splitting.processes, "in_background", lambda *_: None)
+    with ThreadPoolExecutor(2) as pool:
+        first, second = pool.map(keys_of_a_host, range(2))
+    assert first.public == second.public and len(set(first.public)) == 2
+    assert {first.pair.public, second.pair.public} == set(first.public)
+    stored = b"".join(file.read_bytes() for file in tmp_path.rglob("*") if file.is_file())
+    for private in first.pair._private, second.pair._private:
+        assert private not in stored and private.hex().encode() not in stored

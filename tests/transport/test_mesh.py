@@ -17,12 +17,13 @@ from samebits.transport.window import LEAST_BYTES, LEAST_FRAMES
 from tests.processes import wait_for
 
 SECRET = b"sixteen bytes ok"
+KEYS = RankKeys.shared(64)
 
 
 def credentials(rank):
     """What opens a connection to `rank`."""
     key = frames.derive_key(SECRET, f"generation 0 rank {rank}")
-    return frames.Credentials(key, RankKeys.of_secret(SECRET, 0).pair)
+    return frames.Credentials(key, KEYS.pair)
 
 
 def encrypted(cipher, tag, payload):
@@ -39,6 +40,7 @@ class Network:
     def start(self, rank, secret=SECRET, **options):
         loop, over = Loop(), threading.Event()
         listener, fail = self.listeners[rank], self.failures.append
+        options.setdefault("keys", RankKeys(KEYS.pair, KEYS.public[: len(self.addresses)]))
         mesh = Mesh(loop, rank, listener, self.addresses, secret, on_failure=fail, **options)
         thread = threading.Thread(target=loop.run, args=[over.is_set])
         thread.start()

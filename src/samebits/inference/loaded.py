@@ -18,7 +18,7 @@ from samebits.inference.batching import Decoders
 from samebits.inference.quantized import require_room_to_quantize
 from samebits.inference.ranks import Arrangement, Programs, RankState, Result, arrange
 from samebits.inference.runner import Runner, StrPath
-from samebits.inference.weights import Weights, load_weights
+from samebits.inference.weights import Weights, load_weights, require_unchanged
 from samebits.models.trained.model import Trained
 from samebits.store.checkpoints.masters import OnRead
 from samebits.store.log.held_out import HeldOut
@@ -87,9 +87,10 @@ class LoadedModel(Runner):
                 self._calling.add(threading.get_ident())
             with self._lock():  # Calls from other threads wait here.
                 selftest.check()
-                if exclusive:
-                    return [work(rank)]
-            return [work(rank)]
+                results = [work(rank)] if exclusive else []
+            results = results or [work(rank)]
+            require_unchanged(rank.weights)
+            return results
         finally:
             with self._call_ended:
                 self._calling.discard(threading.get_ident())

@@ -12,7 +12,7 @@ from samebits.errors import Refused
 from samebits.graph.graph import Graph
 from samebits.inference.batching import Decoders
 from samebits.inference.quantized import quantize, require_room_to_quantize
-from samebits.inference.weights import Read, Weights, load_apart
+from samebits.inference.weights import Read, Weights, load_apart, require_unchanged
 from samebits.models.trained.model import WeightReader
 from samebits.runtime.likelihood import Term
 from samebits.runtime.program import Forward
@@ -117,14 +117,15 @@ def run_on_ranks(
 ) -> list[Result]:
     """What `work` returns for each replica."""
     count = layout.replicas * layout.tp
-    weights: Weights = {}  # The ranks inherit both.
+    loaded: list[Weights] = []  # The ranks inherit both.
     quantized: Weights = {}
     if decodes:
         require_room_to_quantize(graph, 1 if layout.tp == 1 else layout.replicas)
 
     def load(tell: Callable[[Any], None]) -> None:
         threads = count * layout.threads
-        weights.update(load_apart(graph, source, threads, lambda *read: tell(Read(*read))))
+        weights = load_apart(graph, source, threads, lambda *read: tell(Read(*read)))
+        loaded.append(weights)
         if decodes and layout.replicas > 1 and layout.tp == 1:
             quantize(graph, weights, quantized)
 
@@ -134,12 +135,15 @@ def run_on_ranks(
     def be_rank(host: int, rank: int, groups: list[GroupMemory], process: RankProcess) -> Result:
         kernels.configure(threads=layout.threads)
         selftest.check()
+        (weights,) = loaded
         replica, index = divmod(rank, layout.tp)
         group = SharedGroup(groups[replica], index, process.spin) if layout.tp > 1 else Alone()
         tell = process.tell if index == 0 else lambda _: None
         decoders = Decoders(group, weights, replicas=layout.replicas)
         decoders.quantized.update(quantized)
-        return work(RankState(replica, group, weights, tell, Programs(), decoders))
+        result = work(RankState(replica, group, weights, tell, Programs(), decoders))
+        require_unchanged(weights)
+        return result
 
     def hear(message: Any) -> None:
         if isinstance(message, Read):

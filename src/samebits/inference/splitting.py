@@ -13,6 +13,8 @@ from contextlib import suppress
 from itertools import count
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from samebits import text
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster.host.secret import agree_on_secret
@@ -21,7 +23,7 @@ from samebits.graph.graph import Graph
 from samebits.inference.batching import Decoders
 from samebits.inference.ranks import Programs, RankState, Result
 from samebits.inference.scratch import Results
-from samebits.inference.weights import Read, load_weights
+from samebits.inference.weights import Read, load_weights, require_unchanged
 from samebits.models.trained.model import WeightReader
 from samebits.store.checkpoints.masters import OnRead
 from samebits.system import processes
@@ -30,7 +32,8 @@ from samebits.tensor_parallel.tcp import MeshGroup
 from samebits.training.spawn import CAUSE_SECONDS, RankProcess, run_ranks
 from samebits.transport.addresses import Address, address_of, listen, resolve
 from samebits.transport.frames import derive_key
-from samebits.transport.mesh import Mesh, PeerLost
+from samebits.transport.key_pairs import KEY_BYTES, KeyPair
+from samebits.transport.mesh import Mesh, PeerLost, RankKeys
 
 _RESULT = "result"
 _AT_WORK = "at-work"
@@ -61,6 +64,13 @@ class Split(NamedTuple):
     threads: int
     address: Address
     patience: Patience
+
+
+class _Host(NamedTuple):
+    """What a ticket says: where its host listens, and its public key."""
+
+    address: Address
+    key: bytes
 
 
 def usable(address: str | None) -> Address:
@@ -135,6 +145,9 @@ def _work_in_a_group(
         messages.append(message)
 
     result = work(RankState(0, group, weights, keep, Programs(), Decoders(group, weights)))
+    require_unchanged(weights)
+    passed = np.empty((split.tp, 1), np.float32)  # The result rests on every host's weights.
+    group.all_gather("unchanged", np.ones(1, np.float32), passed)
     split.results.put(_RESULT, (messages, result))
 
 
@@ -142,13 +155,16 @@ def _join(split: Split, tell: Callable[[Any], None]) -> Mesh | None:
     """The links to this host's group once that is full, or None if another has finished."""
     results, listener = split.results, listen(split.address)
     secret = derive_key(agree_on_secret(results.store, None), results.folder)
-    ours = f"{address_of(listener)} {os.urandom(8).hex()}".encode()
+    pair = KeyPair(os.urandom(KEY_BYTES))
+    ours = f"{address_of(listener)} {pair.public.hex()}".encode()
     tickets = count(sum(name.isdecimal() for name in results.names("tickets")))
     ticket = next(n for n in tickets if results.store.claim(_ticket(results, n), ours) == ours)
     generation, rank = divmod(ticket, split.tp)
-    addresses = _addresses(split, ticket - rank, tell)
-    if addresses is None:
+    hosts = _hosts(split, ticket - rank, tell)
+    if hosts is None:
         return None
+    addresses = [host.address for host in hosts]
+    keys = RankKeys(pair, [host.key for host in hosts])
     loop = Loop()
 
     def on_failure(error: BaseException) -> None:
@@ -156,7 +172,9 @@ def _join(split: Split, tell: Callable[[Any], None]) -> Mesh | None:
         loop.soon(lambda: loop.later(CAUSE_SECONDS, lambda: tell(processes.portable(error))))
 
     options: dict[str, Any] = {"generation": generation, "timeout": split.patience.peer}
-    mesh = Mesh(loop, rank, listener, addresses, secret, on_failure=on_failure, **options)
+    mesh = Mesh(
+        loop, rank, listener, addresses, secret, keys=keys, on_failure=on_failure, **options
+    )
     processes.in_background(loop.run, lambda error: tell(processes.portable(error)))
     peers = [peer for peer in range(split.tp) if peer != rank]
     processes.in_background(lambda: _beat(mesh, peers, split.patience.peer), mesh.fail)
@@ -165,16 +183,17 @@ def _join(split: Split, tell: Callable[[Any], None]) -> Mesh | None:
     return mesh
 
 
-def _addresses(split: Split, first: int, tell: Callable[[Any], None]) -> list[Address] | None:
+def _hosts(split: Split, first: int, tell: Callable[[Any], None]) -> list[_Host] | None:
     """Waits for the tickets of the group that begins with the `first`."""
     results, began, has_told = split.results, time.monotonic(), False
-    found: list[Address] = []
+    found: list[_Host] = []
     sign = None
     while len(found) < split.tp:
         path = _ticket(results, first + len(found))
         if ticket := results.store.appeared(path):
             try:
-                found.append(Address.parse(ticket.decode().partition(" ")[0]))
+                address, key = ticket.decode().split(" ")
+                found.append(_Host(Address.parse(address), bytes.fromhex(key)))
             except ValueError:
                 where = results.store.path(path)
                 raise Damaged(f"{where} is damaged. Use a new --scratch.") from None

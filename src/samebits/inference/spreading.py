@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 from samebits.errors import Damaged
 from samebits.inference.ranks import RankState, Result
 from samebits.inference.scratch import Results
+from samebits.inference.weights import require_unchanged
 from samebits.system import processes
 
 Run = Callable[[Callable[[RankState], None], Callable[[Any], None]], object]
@@ -89,7 +90,9 @@ def _work(
     if rank.replica == 0:
         processes.in_background(watch, lambda error: rank.tell(processes.portable(error)))
     for name in _taken(results, parts):
-        results.put(f"done/{name}", [work(rank, task) for task in parts[name]])
+        found = [work(rank, task) for task in parts[name]]
+        require_unchanged(rank.weights)
+        results.put(f"done/{name}", found)
     rank.tell([])
 
 

@@ -5,7 +5,7 @@ import pickle
 import socket
 import threading
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any, NamedTuple
@@ -25,7 +25,7 @@ from samebits.models.trained.model import WeightReader
 from samebits.runtime.program import private_arena
 from samebits.runtime.weights import copy_bytes, lay_out
 from samebits.store.checkpoints.masters import OnRead
-from samebits.system import disk_arrays, machine, processes
+from samebits.system import disk_arrays, local_disk, machine, processes
 
 Weights = dict[str, NDArray[Any]]
 _LOAD_ELEMENTS = 1 << 20  # so that a part's temporary arrays are reused, and stay in cache
@@ -56,6 +56,26 @@ class _Part(NamedTuple):
         return weights[self.name][self.start : self.stop].reshape(-1)
 
 
+class _OnDisk(Weights):
+    """Weights that don't fit in memory, with the checksums of their parts."""
+
+    def __init__(self, arrays: Weights) -> None:
+        super().__init__(arrays)
+        self.checksums: dict[_Part, int] = {}
+
+
+def require_unchanged(weights: Mapping[str, NDArray[Any]]) -> None:
+    """Call it after a use and before its results go anywhere, as the weights may be in a file."""
+    if isinstance(weights, _OnDisk):
+        for part, written in weights.checksums.items():
+            local_disk.require_unchanged(part.of(weights).data, written)
+
+
+def _note_written(weights: Weights, part: _Part) -> None:
+    if isinstance(weights, _OnDisk):
+        weights.checksums[part] = local_disk.checksum(part.of(weights).data)
+
+
 def load_weights(
     graph: Graph,
     source: WeightReader,
@@ -69,8 +89,12 @@ def load_weights(
     """
     hosts = hosts or Alone()
     weights = _room_for([_held(info, hosts.size) for info in graph.parameters])
-    parts = _parts(graph, hosts)
-    _for_each(parts, lambda part: part.read(source, part.of(weights)), threads, on_read)
+
+    def load(part: _Part) -> None:
+        part.read(source, part.of(weights))
+        _note_written(weights, part)
+
+    _for_each(_parts(graph, hosts), load, threads, on_read)
     return weights
 
 
@@ -93,6 +117,7 @@ def load_apart(graph: Graph, source: WeightReader, threads: int, on_read: OnRead
                 room = part.of(weights)
                 if sent.readinto(room.data) < room.nbytes:
                     raise EOFError
+                _note_written(weights, part)
                 on_read(done, count)
         except (EOFError, pickle.UnpicklingError):
             raise SamebitsError(f"The process that reads the weights {child.end(1)}.") from None
@@ -143,7 +168,7 @@ def _room_for(parameters: Sequence[ParameterInfo]) -> Weights:
         stacklevel=2,
     )
     (room,) = disk_arrays.on_disk({"weights": (nbytes,)}, np.uint8).values()
-    return lay_out(parameters, room)
+    return _OnDisk(lay_out(parameters, room))
 
 
 def _parts(graph: Graph, hosts: Group) -> list[_Part]:

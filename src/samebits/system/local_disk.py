@@ -14,6 +14,8 @@ from functools import cached_property
 from pathlib import Path
 from typing import TypeVar
 
+from xxhash import xxh3_64_intdigest
+
 from samebits.errors import Unavailable
 from samebits.system import pages
 
@@ -23,6 +25,7 @@ Result = TypeVar("Result")
 LOCAL_KINDS = frozenset({"ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "overlay"})
 FOLDERS = ("/tmp", "/var/tmp")  # unless TMPDIR names one
 LEFT_FREE = 2 << 30  # of the disk, by caches
+_ADVICE = "Check that disk, or name another in TMPDIR."
 _MARK = ".delete-if-unlocked"
 
 
@@ -41,6 +44,25 @@ def unnamed_file() -> int | None:
         with suppress(OSError), tempfile.TemporaryFile(dir=name) as file:
             return os.dup(file.fileno())
     return None
+
+
+def checksum(data: memoryview) -> int:
+    """To be taken as the bytes go to a temporary file, for `require_unchanged`."""
+    return xxh3_64_intdigest(data)
+
+
+def require_unchanged(data: memoryview, written: int) -> None:
+    if checksum(data) != written:
+        raise Unavailable(
+            "A temporary file on this host's disk has changed since it was written. Nothing in "
+            f"the run is damaged. {_ADVICE}"
+        )
+
+
+def unreadable(error: OSError) -> Unavailable:
+    return Unavailable(
+        f"Can't read back a temporary file on this host's disk: {error.strerror}. {_ADVICE}"
+    )
 
 
 def aside(work: Callable[[], Result]) -> Future[Result]:
@@ -90,10 +112,7 @@ class SpillFile:
         try:
             os.preadv(self._fd, [data], place.start)
         except OSError as error:
-            raise Unavailable(
-                f"Can't read back a temporary file on this host's disk: {error.strerror}. "
-                "Check that disk, or name another in TMPDIR."
-            ) from None
+            raise unreadable(error) from None
         return data
 
 

@@ -20,7 +20,7 @@ from samebits.system.loop import Callback, Loop
 from samebits.system.processes import Child, Tell
 from samebits.system.stacks import busy_stacks
 from samebits.transport.addresses import LOOPBACK, Address, address_of, listen
-from samebits.transport.mesh import Mesh, PeerLost
+from samebits.transport.mesh import Mesh, PeerLost, RankKeys
 from samebits.transport.pipes import Pipe, run_clean
 
 Memory = TypeVar("Memory")
@@ -143,7 +143,7 @@ def _run_ranks(
     inherited = Inherited()
     before(tell)
     memories = {host: prepare(host) for host in dict.fromkeys(hosts)}
-    secret = os.urandom(32)
+    secret, keys = os.urandom(32), RankKeys.shared(len(hosts))
     load = len(hosts) * threads / machine.core_count()
     children: list[Child] = []
     results: dict[int, Result] = {}
@@ -154,7 +154,8 @@ def _run_ranks(
             return load
 
         def connect(loop: Loop, on_failure: Callable[[BaseException], None]) -> Mesh:
-            return Mesh(loop, rank, listeners[rank], addresses, secret, on_failure=on_failure)
+            listener = listeners[rank]
+            return Mesh(loop, rank, listener, addresses, secret, keys=keys, on_failure=on_failure)
 
         def run(process: RankProcess) -> None:
             process.tell(_Returned(work(hosts[rank], rank, memories[hosts[rank]], process)))

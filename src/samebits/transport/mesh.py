@@ -1,5 +1,6 @@
 """Tagged, asynchronous sends and receives between the ranks of one generation."""
 
+import os
 import socket
 import threading
 import time
@@ -16,7 +17,7 @@ from samebits.system.loop import Callback, Loop
 from samebits.system.timeline import Timeline
 from samebits.transport.addresses import Address
 from samebits.transport.frames import BadFrame, Credentials, Header, Tag, derive_key
-from samebits.transport.key_pairs import KeyPair
+from samebits.transport.key_pairs import KEY_BYTES, KeyPair
 from samebits.transport.link import MEMORY_BYTES, Link, Listener, views
 from samebits.transport.window import Window
 
@@ -33,9 +34,9 @@ class RankKeys(NamedTuple):
     public: Sequence[bytes]
 
     @staticmethod
-    def of_secret(secret: bytes, ranks: int) -> "RankKeys":
-        """For ranks whose secret is theirs alone."""
-        pair = KeyPair(derive_key(secret, "key pair"))
+    def shared(ranks: int) -> "RankKeys":
+        """One new pair for ranks that all inherit it."""
+        pair = KeyPair(os.urandom(KEY_BYTES))
         return RankKeys(pair, [pair.public] * ranks)
 
     def is_of(self, rank: int, public: bytes) -> bool:
@@ -97,8 +98,7 @@ class Mesh:
     its receive is kept, at the cost of a copy, so that it never holds up the frames behind it.
     The first failure ends every transfer: the generation is over.
 
-    `loopback` says that no frame leaves this machine. All ranks must agree on it. Without
-    `keys`, whoever has the secret can pass for any rank.
+    `loopback` says that no frame leaves this machine. All ranks must agree on it.
     """
 
     limit = MEMORY_BYTES
@@ -111,7 +111,7 @@ class Mesh:
         addresses: Sequence[Address],
         secret: bytes,
         *,
-        keys: RankKeys | None = None,
+        keys: RankKeys,
         generation: int = 0,
         timeout: float = 60.0,
         loopback: bool = False,
@@ -122,7 +122,7 @@ class Mesh:
         self.note_resends: Callable[[int, bool], None] = lambda peer, is_resending: None
         self.sent_frames = self.sent_bytes = self.received_bytes = 0
         self._loop, self._addresses, self._secret = loop, addresses, secret
-        self._keys = keys or RankKeys.of_secret(secret, len(addresses))
+        self._keys = keys
         self._generation, self._timeout, self._on_failure = generation, timeout, on_failure
         self._tag = lru_cache(64)(partial(_tag, generation))  # many peers in a row get the same
         self._lock = threading.Lock()

@@ -13,7 +13,7 @@ from itertools import accumulate
 import numpy as np
 
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.graph.blocks import Block, blocks_of
+from samebits.graph.blocks import Block, BlockRun, blocks_of
 from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
 from samebits.store.backends.files import THREADS
@@ -43,15 +43,18 @@ def open_masters(
     return StoredMasters(reader, spec, checkpoint)
 
 
+def _covering(blocks: BlockRun, start: int, stop: int) -> BlockRun:
+    first = bisect_right(blocks, start, key=lambda block: block.stop)
+    return blocks[first : bisect_left(blocks, stop, key=lambda block: block.start)]
+
+
 class StoredMasters:
     def __init__(self, reader: CheckpointReader, spec: Spec, checkpoint: Checkpoint) -> None:
         self._reader, self._checkpoint = reader, checkpoint
         self._blocks = blocks_of(spec.graph)
 
     def read(self, name: str, start: int, stop: int) -> Floats:
-        blocks = self._blocks[name]
-        first = bisect_right(blocks, start, key=lambda block: block.stop)
-        blocks = blocks[first : bisect_left(blocks, stop, key=lambda block: block.start)]
+        blocks = _covering(self._blocks[name], start, stop)
         try:
             rows = np.concatenate([arrays[0] for arrays in self._reader.read(blocks)])
         except Damaged:
@@ -65,10 +68,15 @@ class StoredMasters:
 
 
 class MastersCopy:
-    """A copy in a temporary file with no name, so that a killed reader leaves nothing behind."""
+    """A copy in a temporary file with no name, so that a killed reader leaves nothing behind.
+
+    Each block is read with the checksum that was taken as it was written.
+    """
 
     def __init__(self, reader: CheckpointReader, spec: Spec, on_read: OnRead) -> None:
         self._shapes = {info.name: info.shape for info in spec.graph.parameters}
+        self._blocks = blocks_of(spec.graph)
+        self._checksums = np.zeros(sum(map(len, self._blocks.values())), np.uint64)
         ends = list(accumulate(4 * math.prod(shape) for shape in self._shapes.values()))
         self._starts = dict(zip(self._shapes, [0, *ends], strict=False))
         folder = local_disk.folder() or tempfile.gettempdir()  # /tmp may be in memory
@@ -100,9 +108,19 @@ class MastersCopy:
             ) from None
 
     def read(self, name: str, start: int, stop: int) -> Floats:
-        shape = stop - start, *self._shapes[name][1:]
-        offset = self._offset(name, start)
-        return np.fromfile(self._path, np.float32, math.prod(shape), offset=offset).reshape(shape)
+        blocks = _covering(self._blocks[name], start, stop)
+        first = blocks[0].start
+        rows = np.zeros((blocks[-1].stop - first, *self._shapes[name][1:]), np.float32)
+        try:
+            with open(self._path, "rb") as file:
+                file.seek(self._offset(name, first))
+                file.readinto(rows.data)
+        except OSError as error:
+            raise local_disk.unreadable(error) from None
+        for block in blocks:
+            values = rows[block.start - first : block.stop - first]
+            local_disk.require_unchanged(values.data, int(self._checksums[block.id]))
+        return rows[start - first : stop - first]
 
     def _copy_shard(self, reader: CheckpointReader, shard: Shard) -> int:
         blocks = [reader.blocks[each.id] for each in shard.blocks]
@@ -116,7 +134,9 @@ class MastersCopy:
             for block, flat in blocks.items():
                 start, stop = (self._offset(block.parameter, x) for x in (block.start, block.stop))
                 file.seek(start)
-                size += file.write(flat[: (stop - start) // 4].data)
+                values = flat[: (stop - start) // 4].data
+                self._checksums[block.id] = local_disk.checksum(values)
+                size += file.write(values)
         return size
 
     def _offset(self, name: str, row: int) -> int:
