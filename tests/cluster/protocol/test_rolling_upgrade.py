@@ -66,3 +66,21 @@ def test_one_stray_host_takes_nothing_over_however_the_job_shrinks(seed):
     world.run(2 * TIMEOUT)
     assert stray.alive and len(last_hosts(world)) == 2 and goes_on_undisturbed(world, 2 * TIMEOUT)
     assert all(stray.name not in names(each.hosts) for each in world.promises.generations)
+
+
+@seeds
+@pytest.mark.parametrize("hosts", [1, 3])
+def test_as_many_new_hosts_take_over_from_an_old_job_that_never_shrinks(seed, hosts):
+    world, old = old_job(seed, hosts)
+    new = [Host(world, joining=True) for _ in range(3)]
+    assert world.run(3 * TIMEOUT, lambda: last_hosts(world) == names(new))
+    assert world.run(4 * TIMEOUT, lambda: all(host.result for host in old))
+
+
+def test_new_hosts_that_have_ended_are_not_counted():
+    world, _ = old_job(0, 3)
+    for _ in range(4):
+        host = Host(world, joining=True)
+        assert goes_on_undisturbed(world, TIMEOUT)
+        host.kill()
+        assert goes_on_undisturbed(world, TIMEOUT)

@@ -31,6 +31,7 @@ from samebits.store.log.held_out import HeldOut, with_held_out
 from samebits.store.log.lease import read_lease, write_lease
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
+from samebits.store.log.waiting import count_waiting
 
 PROOFS = "cluster/proofs"
 
@@ -78,6 +79,8 @@ class StoreClient:
                 self._store.touch()
             case requests.WriteProof(name):
                 self._store.create(f"{PROOFS}/{name}", [b"\n"])
+            case requests.CountWaiting(name, number):
+                return count_waiting(self._store, name, number)
             case requests.TakeProofs(names):
                 found = self._store.each(self._take_proof, names)
                 if not all(found):

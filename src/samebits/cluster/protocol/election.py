@@ -14,7 +14,7 @@ from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.leader import Leader
-from samebits.cluster.protocol.requests import ReadLease, ReadLog, WriteLease
+from samebits.cluster.protocol.requests import CountWaiting, ReadLease, ReadLog, WriteLease
 from samebits.cluster.protocol.silence_limit import least_limit
 from samebits.cluster.protocol.terms import conflicts, is_older, refusal
 from samebits.errors import Diverged, Refused, Unavailable
@@ -49,7 +49,8 @@ class Election:
         self._callers: dict[str, m.Envelope] = {}
         self._held_from = 0.0  # when this lease's holder was first seen
         self._logged_hosts = 0  # of the last generation, when the log was last read
-        self._older_hosts: int | None = None  # that an older release's job had, when first seen
+        self._surplus: int | None = None  # of waiting hosts over an older release's, as last seen
+        self._surplus_needed = 0  # which grows if a takeover has failed
         self.same_protocol = True  # whether the leader that this host follows speaks ours
 
     def on_message(self, envelope: m.Envelope) -> None:
@@ -174,7 +175,9 @@ class Election:
         context, (state, other_spec) = self._context, answer
         self._log_read_for, self._look_at = self._lease.number, context.now
         self._follower.step, self._follower.saved = state.step, state.saved
-        self._logged_hosts = len(state.current.hosts) if state.current else 0
+        self._logged_hosts = (
+            sum(bool(x.address) for x in state.current.hosts) if state.current else 0
+        )
         outcome = context.setup.release(state, context.setup.last_step)
         if result := context.failure_in(state, other_spec) or outcome:
             context.finish(result)
@@ -249,7 +252,7 @@ class Election:
         if context.setup.joining and is_older(lease.protocol, context.terms.protocol):
             self._wait_for_older_job(lease)
             return
-        self._older_hosts = None
+        self._on_own_release()
         self.same_protocol = lease.protocol == context.terms.protocol
         self._follower.follow(lease.holder, lease.address)
         patience = 2 * context.timeout if context.generation else 0.0
@@ -258,7 +261,7 @@ class Election:
             context.finish(m.Failure(refusal(lease.holder, context.name, lines), Refused.exit_code))
 
     def _wait_for_older_job(self, lease: Lease) -> None:
-        """In a rolling upgrade, new hosts wait until the old job has lost half of its hosts.
+        """In a rolling upgrade, new hosts wait until they are as many as the old job's.
 
         One of them then takes the lease, and both sides call it. It gives way if fewer are new.
         """
@@ -266,17 +269,26 @@ class Election:
         self.stand_aside()
         self._look_at = context.now + context.timeout / 6
         context.left_out_until = context.now + context.timeout / 3  # Old hosts may need a leader.
-        if self._older_hosts is None:
-            self._older_hosts = self._logged_hosts
+        if self._surplus is None:
             text = (
                 f"An older release of samebits is training this run, led by host {lease.holder}."
-                f" Host {context.name} waits, and takes over once half of those hosts are replaced."
+                f" Host {context.name} waits, and takes over once as many new hosts are waiting."
             )
             context.actions.append(Show(m.Notice(text)))
-        self._older_hosts = max(self._older_hosts, self._logged_hosts)
-        if 0 < 2 * self._logged_hosts <= self._older_hosts:
-            self._log_read_for = lease.number
-            self._write(lease, taking_over=True)
+
+        def counted(waiting: int) -> None:
+            self._surplus = waiting - self._logged_hosts
+            are_enough = waiting >= context.setup.settings.cluster.min_hosts
+            if self._logged_hosts and are_enough and self._surplus >= self._surplus_needed:
+                self._log_read_for = lease.number
+                self._write(lease, taking_over=True)
+
+        context.ask(CountWaiting(context.name, lease.number), counted)
+
+    def _on_own_release(self) -> None:
+        """It has the lease. If it gives way, more of its hosts must have come for another try."""
+        if self._surplus is not None:
+            self._surplus_needed = max(self._surplus_needed, self._surplus + 1)
 
     def _write(self, last: Lease, taking_over: bool = False) -> None:
         """Take the lease after `last`, or renew it."""
@@ -318,7 +330,7 @@ class Election:
         cause = f"the leader {silent} fell silent" if silent else self._cause
         yielded = self._yielded_in == context.generation
         if taking_over:
-            self._older_hosts = self._logged_hosts  # If it gives way, it waits for another half.
+            self._on_own_release()
             cause = "a newer release took over"
             self.leader = Leader(context, cause, "", yielded, wait=context.timeout / 2)
         else:

@@ -46,6 +46,17 @@ class WriteProof(Request, frozen=True):
     name: str
 
 
+class CountWaiting(Request, frozen=True):
+    """Notes that this host waits for an older release's job, whose lease has that `number`.
+
+    It answers with how many hosts have lately done so.
+    """
+
+    queue = "lease"
+    name: str
+    number: int
+
+
 class TakeProofs(Request, frozen=True):
     """Answers with those of these files that exist, and deletes them."""
 

@@ -15,7 +15,7 @@ from samebits.store.log.parts import Checkpoint
 
 # Raise this in each release, so that its hosts know an older one's job. A change to the fields of a
 # message between agents makes a new `PROTOCOL` by itself, but not a newer one.
-VERSION = 13
+VERSION = 14
 # A host uses this before it has met any other, so it can't take the job's value.
 TIMEOUT = "cluster.timeout"
 _HASHED = " (fingerprint)"  # ends the name of a fact whose value would tell a reader nothing
