@@ -162,7 +162,9 @@ def test_a_late_sweep_of_the_old_job_spares_what_was_restored(store, backup):
     writer.save(2, 3)
     samebits.restore(backup, store.url)
     collect_garbage(store, writer.log.state, {first.folder})
-    load(store, first)
+    store.delete(first.folder)  # as a leader that was paused, or a request that was held up
+    load(store, restored := RunLog(store).state.latest)
+    assert restored.digest == first.digest
 
 
 class Killed(BaseException):

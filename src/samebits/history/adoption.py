@@ -2,13 +2,16 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from itertools import accumulate
 from typing import NamedTuple
 
+import msgspec
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from samebits.errors import Damaged, Unavailable
-from samebits.history.candidates import Candidate, Candidates
+from samebits.history.candidates import Brought, Candidate, Candidates
+from samebits.results.record import StepRecord
 from samebits.store.checkpoints.chains import with_needed
 from samebits.store.checkpoints.folders import (
     last_generation,
@@ -25,7 +28,7 @@ from samebits.store.restores.agreement import doubts
 from samebits.store.restores.lost_amendments import has_had
 from samebits.trust.faults import Fault
 
-_MOST_RECORDS = 10_000  # of rewound steps that one entry takes back
+_MOST_RECORD_BYTES = 48 << 20  # of the rewound steps that one entry takes back
 
 
 class Goal(NamedTuple):
@@ -44,6 +47,10 @@ class Goal(NamedTuple):
         return self.chosen.checkpoint if self.chosen else None
 
     @property
+    def brought(self) -> Brought | None:
+        return self.candidates.brought
+
+    @property
     def step(self) -> int:
         return self.chosen.checkpoint.step if self.chosen else 0
 
@@ -51,7 +58,7 @@ class Goal(NamedTuple):
 def _amendments_for(log: RunLog, goal: Goal, history: RunState) -> tuple[Amended, ...]:
     """The run's newest amendments that give the steps up to the goal's the specs of `history`."""
     store, state, witness = log.store, log.state, goal.witness
-    newer = [witness] if witness and not goal.named else []
+    newer = [witness] if witness and (goal.brought or not goal.named) else []
     newer += [state] if has_had(store, state, history) else []
     for each in newer:
         if last_same_step(each.all_amendments, history.all_amendments) >= goal.step:
@@ -67,9 +74,15 @@ def keep_the_log(log: RunLog, goal: Goal) -> list[str]:
     is_same = goal.checkpoint == state.latest and amendments == state.all_amendments
     declines = goal.named and goal.candidates.newer_than(saved)
     needs_repair = broken or _taken_back(log, goal, state.step) or any(doubts(store, state))
+    goes_back = any(each.step > saved and each not in broken for each in state.checkpoints)
+    if (
+        brought := goal.brought
+    ):  # The run may have lost the rows of its later steps.
+        goes_back = state.step > brought.state.step or saved < max(state.saved, brought.state.saved)
+        lacking = set(goal.candidates.restored()).difference(state.checkpoints)
+        is_same = is_same and not (goes_back or lacking)
     if is_same and not (declines or needs_repair):
         return []
-    goes_back = any(each.step > saved and each not in broken for each in state.checkpoints)
     same = last_same_step(state.all_amendments, amendments)
     last = saved if goes_back else min(state.step, same)
     entry = Rewound(last, f"Recovered at step {saved}.", settles=True)
@@ -102,7 +115,7 @@ def take_up(log: RunLog, goal: Goal, chosen: Candidate, lost: Sequence[Fault]) -
     else:
         new = own
     new = replace(new, amendments=_amendments_for(log, goal, chosen.described or state))
-    records = tuple(chosen.rewound_steps(log, common)[-_MOST_RECORDS:])
+    records = _latest_that_fit(chosen.rewound_steps(log, common))
     unrecorded = records[0].step - 1 if records else checkpoint.step
     changes = _adopt(log, replace(entry, found=checkpoint, records=records or UNSET), new, goal)
     if common < unrecorded:
@@ -110,6 +123,12 @@ def take_up(log: RunLog, goal: Goal, chosen: Candidate, lost: Sequence[Fault]) -
     if records:
         changes.append(f"Took back the rewound steps up to {checkpoint.step}.")
     return changes or [reason]
+
+
+def _latest_that_fit(records: Sequence[StepRecord]) -> tuple[StepRecord, ...]:
+    sizes = accumulate(len(msgspec.json.encode(each)) for each in reversed(records))
+    fitting = sum(size <= _MOST_RECORD_BYTES for size in sizes)
+    return tuple(records[len(records) - fitting :])
 
 
 def _with_retention_of_both(own: RunState, new: RunState, chosen: Candidate) -> RunState:
@@ -163,7 +182,8 @@ def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: Goal) -> list[str]:
     """Appends `entry` with the `new` state, in which the run resumes from the goal."""
     store, old, latest = log.store, log.state, goal.checkpoint
     broken, taken_back = _broken(new, goal), _taken_back(log, goal, entry.step)
-    kept = sorted({*new.checkpoints, *taken_back} - broken - {latest}, key=_in_order)
+    restored = goal.candidates.restored()
+    kept = sorted({*new.checkpoints, *taken_back, *restored} - broken - {latest}, key=_in_order)
     kept += [latest] if latest else []
     voided = [c for c in dict.fromkeys(new.voided) if c not in kept]
     damaged = [c for c in (*new.damaged, *new.checkpoints) if c not in kept and c not in voided]
@@ -178,11 +198,15 @@ def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: Goal) -> list[str]:
         c.step for c in mended + undone if not c.is_increment and c.generation < old.generation
     )
     chosen = [latest.step] if latest and latest not in new.checkpoints else []
+    back = sorted({c.step for c in restored if c not in old.checkpoints} - {goal.step})
+    lasting = kept_for_good(goal.brought.state) if goal.brought else set()
+    chosen += [each.step for each in restored if each in lasting and each.step in back]
+    kept = list(dict.fromkeys(map(goal.candidates.name_of, reversed(kept))))[::-1]
     outdated = last_generation(store)
     new = replace(
         fold(new, Pinned((*unpinned, *chosen))),
         checkpoints=tuple(kept),
-        voided=tuple(voided),
+        voided=tuple(each for each in voided if each not in kept),
         damaged=tuple(dict.fromkeys(damaged)),
         generation=max(new.generation, old.generation, outdated),
         outdated=outdated,
@@ -193,7 +217,10 @@ def _adopt(log: RunLog, entry: Rewound, new: RunState, goal: Goal) -> list[str]:
             parts += read_manifest(store, each).chain if each.is_increment else ()
     entry = replace(entry, outdated=outdated if goal.named else 0)
     append_alone(log, replace(entry, adopted=with_needed(new, parts)))
-    return [*_amendments_in_words(old, new), *_checkpoints_in_words(broken, mended, undone)]
+    changes = [*_amendments_in_words(old, new), *_checkpoints_in_words(broken, mended, undone)]
+    if back := sorted(set(back).difference(each.step for each in mended + undone)):
+        changes.append(f"Restored the checkpoints of steps {', '.join(map(str, back))} too.")
+    return changes
 
 
 def _amendments_in_words(old: RunState, new: RunState) -> Iterator[str]:

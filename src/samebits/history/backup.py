@@ -46,6 +46,7 @@ from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import open_settled, with_lasting_head
 from samebits.store.log.survey import last_good_state, survey
 from samebits.store.restores.agreement import pending_rewind, require_current
+from samebits.store.restores.backup_marks import held_logs, mark_as_backup
 from samebits.store.restores.incoming import (
     copy_entries,
     finish_incoming,
@@ -110,10 +111,12 @@ def _back_up(source: Store, target: Store) -> Backup:
     with suppress(Damaged):  # The source has those entries too.
         finish_incoming(target)
     _require_own_copy(source, target)
+    mark_as_backup(target, last_index(source) + 1)
     mend_entries(source, target)
     _delete_leftovers(source, target)
     log, intents, lacking, problems = _copy_checkpoints(source, target)
     problems += copy_notes(source, log.state, target)
+    mark_as_backup(target, log.state.entries)
     copy_entries(source, target, log.state, sound_notes(source, but=target) | intents)
     if not has_entry(target, log.state.entries - 1, log.head):
         raise Unavailable(f"Something else is writing to {target.url}. Stop it, and try again.")
@@ -133,7 +136,7 @@ def _back_up(source: Store, target: Store) -> Backup:
         marked = [name for name in kept_folders(log.state) if VOIDED in target.files(name)]
         target.each(target.delete, [f"{name}/{VOIDED}" for name in marked])
         if log.state.latest not in lacking:
-            collect_garbage(target, log.state, is_backup=True)
+            collect_garbage(target, log.state, is_backup=True, held=_held_folders(source, target))
     problems = list(dict.fromkeys(problems))
     for problem in problems:
         warnings.warn(f"A file is not sound, so the backup lacks it. {problem}", stacklevel=3)
@@ -168,7 +171,8 @@ def _another_run(source: Store, target: Store) -> Refused:
     )
 
 
-def _state_of(target: Store) -> RunState:
+def state_of(target: Store) -> RunState:
+    """The last state that a log is sure of, which may be damaged or empty."""
     with suppress(Damaged):
         return RunLog(target).state
     return last_good_state(survey(target))
@@ -176,7 +180,7 @@ def _state_of(target: Store) -> RunState:
 
 def _delete_leftovers(source: Store, target: Store) -> None:
     """Deletes what a backup that was cut off had copied, if the run no longer has it."""
-    named = {each.folder for each in _state_of(target).with_files}
+    named = {each.folder for each in state_of(target).with_files}
 
     def is_leftover(folder: Folder) -> bool:
         if MANIFEST not in target.files(folder.name):
@@ -190,7 +194,7 @@ def _delete_leftovers(source: Store, target: Store) -> None:
 def _make_room(source: Store, target: Store) -> bool:
     """Deletes now what the end of this backup would. Returns whether there was anything."""
     _require_own_copy(source, target)
-    named = {each.folder for each in _state_of(target).with_files}
+    named = {each.folder for each in state_of(target).with_files}
     return _delete_given_up(source, target, [f for f in list_folders(target) if f.name in named])
 
 
@@ -210,10 +214,26 @@ def _delete_given_up(source: Store, target: Store, folders: list[Folder]) -> boo
 
     if not (given_up := [each for each in folders if not is_the_runs(each)]):
         return False
-    state = _state_of(target)
+    state = state_of(target)
     stay = _folders_to_resume_from(target, state) | claim_checkpoints(target)
+    stay |= _held_folders(source, target)
     garbage = [each for each in given_up if each.name not in stay]
     return bool(delete_unneeded(target, state, garbage, list_folders(target)))
+
+
+def _held_folders(source: Store, target: Store) -> set[str]:
+    """The folders that restores are reading, or were when they were cut off."""
+    held: set[str] = set()
+    kept = {each.folder for each in state_of(target).with_files}
+    for path, log in held_logs(target, source):
+        held |= (folders := {each.folder for each in log.state.with_files})
+        if folders - kept:
+            warnings.warn(
+                f"The backup also keeps its checkpoints up to step {log.state.saved}, for a "
+                f"restore that has not ended. If nobody will run that again, delete {path}.",
+                stacklevel=4,
+            )
+    return held
 
 
 def _folders_to_resume_from(target: Store, state: RunState) -> set[str]:

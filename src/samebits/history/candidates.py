@@ -1,6 +1,6 @@
 """The checkpoints in a run's folders, and which of them `recover` may go on from."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
@@ -8,7 +8,7 @@ from samebits.errors import Damaged, Refused
 from samebits.results.record import StepRecord
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.folders import committed_checkpoints, is_past_the_log, list_folders
-from samebits.store.checkpoints.manifests import Manifest, has_the_amendments_of
+from samebits.store.checkpoints.manifests import Manifest, has_the_amendments_of, read_manifest
 from samebits.store.checkpoints.retention import kept_for_good
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.checkpoints.soundness import Depth, FileCheck
@@ -68,15 +68,35 @@ class Candidate(NamedTuple):
         return [each for each in steps if after < each.step <= self.checkpoint.step]
 
 
-def find_candidates(log: RunLog) -> list[Candidate]:
-    """Every committed checkpoint that has a manifest, the last to be saved first."""
+class Brought(NamedTuple):
+    """The checkpoints that a restore has brought from a backup, with their copies' `names`.
+
+    The `last` entry of the backup's log carries its `state`. The run is to go on from `latest`.
+    """
+
+    last: Record
+    state: RunState
+    latest: Checkpoint
+    names: Mapping[Checkpoint, Checkpoint]
+
+
+def find_candidates(log: RunLog, brought: Brought | None = None) -> list[Candidate]:
+    """Every committed checkpoint that has a manifest, the last to be saved first.
+
+    A backup's come before them, under their old names and with the history in the backup's log.
+    """
     store, voided = log.store, set(log.state.voided)
     last_kept: dict[Checkpoint, Record] = {}
     for record in log.history() if voided else ():
         if record.state:
             last_kept |= dict.fromkeys(voided.intersection(record.state.checkpoints), record)
     found = []
+    if brought:
+        for old, new in brought.names.items():
+            found.append(Candidate(old, read_manifest(store, new), brought.state, brought.last))
     for checkpoint, manifest in committed_checkpoints(store, list_folders(store), log.state):
+        if brought and checkpoint in brought.names:
+            continue
         source = last_kept.get(checkpoint) or intact_description(store, manifest)
         described = source.state if source else None
         found.append(Candidate(checkpoint, manifest, described, last_kept.get(checkpoint)))
@@ -90,8 +110,14 @@ class Candidates:
     """
 
     def __init__(
-        self, log: RunLog, state: RunState, found: Iterable[Candidate], faults: Sequence[Fault]
+        self,
+        log: RunLog,
+        state: RunState,
+        found: Iterable[Candidate],
+        faults: Sequence[Fault],
+        brought: Brought | None = None,
     ) -> None:
+        self.brought = brought
         self._log, self._state, self._faults = log, state, faults
         self._files = FileCheck(log.store, Depth.BLOCKS)
         self._sound = list(filter(self._is_sound, found))
@@ -99,9 +125,7 @@ class Candidates:
         # The user has seen the folders of these generations, and chosen another step.
         self._declined = max((entry.outdated for entry in self._rewinds.values()), default=0)
 
-    def choose(
-        self, step: int | None, same_amendments: bool, only: Checkpoint | None = None
-    ) -> Candidate | None:
+    def choose(self, step: int | None, same_amendments: bool) -> Candidate | None:
         """The checkpoint of `step`, or the best one, to go on from. None is the run's start."""
         log, state = self._log, self._state
         later = [each for each in self._sound if is_past_the_log(state, each.checkpoint)]
@@ -109,7 +133,8 @@ class Candidates:
         own.sort(key=lambda x: (x.checkpoint.step, x.checkpoint in state.checkpoints), reverse=True)
         if step is not None:
             order = [each for each in later + own + self._sound if each.checkpoint.step == step]
-            order = [each for each in order if only in (None, each.checkpoint)]
+            if self.brought:
+                order = [each for each in order if each.checkpoint == self.brought.latest]
         elif any(doubts(log.store, log.state)):
             order = self._unvoided(self._since_the_last_choice(later) + later + own)
         else:  # Nothing speaks against the log's history, so the run stays in it.
@@ -124,8 +149,18 @@ class Candidates:
             return chosen
         raise self._none_to_choose(step)
 
+    def name_of(self, checkpoint: Checkpoint) -> Checkpoint:
+        """The checkpoint that has its files. A restore gives those that were retired new names."""
+        return self.brought.names.get(checkpoint, checkpoint) if self.brought else checkpoint
+
+    def restored(self) -> list[Checkpoint]:
+        """Those that a restore has brought, unless a wrong result has voided them."""
+        names = self.brought.names if self.brought else {}
+        return [x.checkpoint for x in self._sound if x.checkpoint in names]
+
     def is_whole(self, checkpoint: Checkpoint) -> bool:
         """An increment may have been set aside since its sound files miss its digest."""
+        checkpoint = self.name_of(checkpoint)
         if not self._files.is_whole(checkpoint):
             return False
         if checkpoint.is_increment and checkpoint in self._state.damaged:

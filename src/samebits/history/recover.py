@@ -2,7 +2,7 @@
 
 import operator
 import shlex
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from os import PathLike
 from typing import Any
@@ -16,7 +16,7 @@ from samebits.compat.stated_amendments import Bring, why_not_the_same
 from samebits.config import Cluster, Overrides
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.history.adoption import Goal, append_alone, keep_the_log, take_up
-from samebits.history.candidates import Candidate, Candidates, find_candidates
+from samebits.history.candidates import Brought, Candidate, Candidates, find_candidates
 from samebits.history.repairs import (
     give_up_descriptions,
     rebuild_descriptions,
@@ -32,12 +32,11 @@ from samebits.store.checkpoints.folders import (
     list_folders,
 )
 from samebits.store.checkpoints.links import claim_checkpoints
-from samebits.store.checkpoints.manifests import VOIDED
+from samebits.store.checkpoints.manifests import PENDING, VOIDED
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.fed_rows import LoggedRows, given_up_rows, lost_rows_in_words
 from samebits.store.log.entries import Amended, Rewound, RowsLost, RunState
 from samebits.store.log.lease import require_idle
-from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import last_index
 from samebits.store.log.rules import fold
 from samebits.store.log.run_log import RunLog
@@ -92,9 +91,15 @@ def recover(
 
 
 def recover_idle(
-    store: Store, step: int | None, bring: Bring | None = None, only: Checkpoint | None = None
+    store: Store,
+    step: int | None,
+    bring: Bring | None = None,
+    fetch: Callable[[RunLog], Brought] | None = None,
 ) -> Recovery:
-    """`recover` for a run that no host leads. Of a step's checkpoints, it may take `only` one."""
+    """`recover` for a run that no host leads.
+
+    Once the log can be read, a restore may `fetch` its backup's checkpoints.
+    """
     claim_checkpoints(store)
     finish_incoming(store)
     stored = committed_checkpoints(store, list_folders(store))
@@ -105,11 +110,11 @@ def recover_idle(
         repairs.append("Began a new log, since there was none.")
     try:
         repairs += _finish_intents(store)
-        if step and all(folder.step != step for folder in list_folders(store)):
+        if step and not fetch and all(folder.step != step for folder in list_folders(store)):
             steps = ", ".join(map(str, sorted({each.step for each, _ in stored}))) or "none"
             raise Refused(f"{store.url} has no whole checkpoint of step {step}. It has: {steps}.")
         repairs += [f"Skipped: {problem}" for problem in skip_damaged(store.url)]
-        recovery = _choose_and_go_on(store, step, bring, only)
+        recovery = _choose_and_go_on(store, step, bring, fetch)
     except (Refused, Damaged) as error:
         if not repairs:
             raise
@@ -120,20 +125,21 @@ def recover_idle(
 
 
 def _choose_and_go_on(
-    store: Store, step: int | None, bring: Bring | None, only: Checkpoint | None
+    store: Store, step: int | None, bring: Bring | None, fetch: Callable[[RunLog], Brought] | None
 ) -> Recovery:
     """`bring` is None unless the user has stated that the amendments are the same."""
     log = RunLog.open(store.url)
+    brought = fetch(log) if fetch else None
     changes = list(rebuild_descriptions(log))
-    found = find_candidates(log)
+    found = find_candidates(log, brought)
     changes += rebuild_frozen_shards(log, found)
     lost = lost_faults(store, log.state, newest_with_a_manifest(store, log.state))
     state = log.state
     for fault in lost:
         state = fold(state, _void_for(state, fault))
     faults = [*first_found(store, log.state), *lost]
-    candidates = Candidates(log, state, found, faults)
-    chosen = candidates.choose(step, bring is not None, only)
+    candidates = Candidates(log, state, found, faults, brought)
+    chosen = candidates.choose(step, bring is not None)
     witness = newest_witness(store, log.state)
     goal = Goal(candidates, chosen, step is not None, witness)
     if chosen and not candidates.is_the_logs(chosen.checkpoint):
@@ -246,9 +252,12 @@ def _repeat_voids(log: RunLog, faults: Sequence[Fault]) -> Iterator[str]:
 
 
 def _unmark(log: RunLog) -> list[str]:
-    """Takes a rewind's marks off all that the run now keeps."""
+    """Takes the marks of rewinds and of unfinished saves off all that the run now keeps."""
     store = log.store
-    marked = [folder for folder in kept_folders(log.state) if VOIDED in store.files(folder)]
+    files = {folder: store.files(folder) for folder in kept_folders(log.state)}
+    for folder in (each for each in files if PENDING in files[each]):
+        store.delete(f"{folder}/{PENDING}")
+    marked = [folder for folder in files if VOIDED in files[folder]]
     rewound = [folder for folder in sorted(marked) if not is_marked_wrong(store, folder)]
     for folder in rewound:
         store.delete(f"{folder}/{VOIDED}")

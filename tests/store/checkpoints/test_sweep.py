@@ -379,7 +379,8 @@ def test_what_another_tool_copies_over_a_live_run_may_be_deleted_but_restore_bri
     commit(writer, 3)
     assert steps_in(store) == [2, 3]
     assert samebits.restore(tmp_path / "backup", store.url).step == 1
-    load(Writer(store).store, first)
+    load(store, restored := Writer(store).log.state.latest)
+    assert restored.digest == first.digest
 
 
 def test_a_backup_drops_what_is_retired_in_whatever_order_it_came(store, tmp_path):

@@ -1,6 +1,6 @@
 """Copies a run's files to another store. It never writes damage, nor replaces a sound file."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import PurePosixPath
@@ -8,7 +8,7 @@ from pathlib import PurePosixPath
 from blake3 import blake3
 
 from samebits.errors import Damaged, Unavailable
-from samebits.store.backends.files import Store, in_threads, read_twice
+from samebits.store.backends.files import Buffer, Store, in_threads, read_twice
 from samebits.store.checkpoints.manifests import COPIED, Manifest, decode_manifest, manifest_name
 from samebits.store.checkpoints.self_description import decode_description, description_name
 from samebits.store.checkpoints.shards import Shard, check_bytes
@@ -24,9 +24,12 @@ def copy_file(source: Store, target: Store, name: str, check: Check) -> None:
     with suppress(Damaged):
         read_checked(target, name, check)
         return
-    data = read_checked(source, name, check)
+    write_checked(target, name, [read_checked(source, name, check)], check)
+
+
+def write_checked(target: Store, name: str, parts: Sequence[Buffer], check: Check) -> None:
     for _ in range(2):
-        target.create(name, [data])
+        target.create(name, parts)
         with suppress(Damaged):
             read_checked(target, name, check)
             return

@@ -16,6 +16,7 @@ from samebits.store.checkpoints.leftovers import find_leftovers
 from samebits.store.checkpoints.links import claim_checkpoints
 from samebits.store.checkpoints.manifests import COPIED, MANIFEST, PENDING, VOIDED
 from samebits.store.checkpoints.retention import is_garbage
+from samebits.store.checkpoints.self_description import RUN_FILE
 from samebits.store.checkpoints.shards import NAMED_BY_CHECKSUM
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.hashed import decode_hashed, encode_hashed
@@ -23,6 +24,7 @@ from samebits.store.log.entries import RunState
 from samebits.store.log.parts import Checkpoint
 from samebits.store.log.records import entry_name, head_of, pack_folders
 from samebits.store.log.run_log import RunLog
+from samebits.store.restores.backup_marks import remove_backup_mark
 from samebits.store.restores.intents import Outcome
 from samebits.store.restores.lost_amendments import delete_described_amendments
 from samebits.store.restores.lost_evidence import delete_settled_evidence
@@ -41,17 +43,21 @@ class _Swept(Struct, frozen=True):
 
 
 def collect_garbage(
-    store: Store, state: RunState, retired: Collection[str] | None = None, is_backup: bool = False
+    store: Store,
+    state: RunState,
+    retired: Collection[str] | None = None,
+    is_backup: bool = False,
+    held: Collection[str] = (),
 ) -> None:
     """Deletes the remains of failed saves, and the folders that were just `retired`.
 
     With None it deletes all that the log has ever retired, unless it was deleted once before.
-    A store that `is_backup` keeps no record of that.
+    A store that `is_backup` keeps no record of that, and restores may have `held` folders there.
 
     That the log doesn't name a folder proves nothing, since the log may be the older of the two.
     This also packs the log, which is the other chore that no commit should wait for.
     """
-    shared, judge = claim_checkpoints(store), _Judge(store, state, retired)
+    shared, judge = claim_checkpoints(store).union(held), _Judge(store, state, retired)
     folders = list_folders(store)
     unkept = [each for each in folders if is_garbage(state, *each) and each.name not in shared]
     garbage = list(compress(unkept, store.each(judge.is_known_garbage, unkept)))
@@ -68,6 +74,8 @@ def collect_garbage(
             delete_settled_evidence(ours, state)
             with suppress(Unavailable, Damaged):  # What can't be read costs only this space.
                 ours.each(ours.delete, find_leftovers(ours, state))
+            if not is_backup:
+                remove_backup_mark(ours)
         delete_described_amendments(ours, state)
         # A rewind's writer may have been killed, or found the disk full, before its note and marks.
         # Notes cost one listing, so every collection writes them.
@@ -109,9 +117,15 @@ def delete_unneeded(
 
 
 def stands_in_for_its_twin(store: Store, state: RunState, folder: Folder) -> bool:
-    """Whether it is an increment whose full save has replaced it, but isn't whole in this store."""
-    full = (*state.full_checkpoints, *(each for each in state.damaged if not each.is_increment))
-    twins = [each for each in full if folder.is_increment and each.step == folder.step]
+    """Whether a full save or a restored copy has replaced it, but isn't whole in this store."""
+
+    def replaces(twin: Checkpoint) -> bool:
+        if twin.is_increment == folder.is_increment:
+            return twin.generation > folder.generation
+        return folder.is_increment
+
+    alike = (each for each in (*state.checkpoints, *state.damaged) if each.step == folder.step)
+    twins = list(filter(replaces, alike))
     return bool(twins) and not any(map(FileCheck(store, Depth.HEADERS).is_whole, twins))
 
 
@@ -132,12 +146,18 @@ def _delete(store: Store, folder: Folder) -> None:
     store.delete(folder.name)
 
 
-def _are_late(files: Sequence[str]) -> bool:
-    """Whether a deleted folder's new files are only the uploads of owners that a fleet had dropped.
+def _are_late(store: Store, folder: Folder, files: Sequence[str]) -> bool:
+    """Whether a deleted folder's new files are only uploads that reached the store late.
 
-    Their heirs let that save be committed. `restore` begins each folder with a mark instead.
+    `restore` never uses its name again. But another tool may have, and then brings every file.
     """
-    return bool(files) and all(map(NAMED_BY_CHECKSUM.fullmatch, files))
+    shards = set(files) - {MANIFEST, PENDING, RUN_FILE}
+    if not (files and all(map(NAMED_BY_CHECKSUM.fullmatch, shards))):
+        return False
+    with suppress(Damaged):
+        manifest = checkpoint_in(store, folder.name)[1]
+        return not {os.path.basename(x.name) for x in manifest.shards if not x.frozen} <= shards
+    return MANIFEST not in files
 
 
 def _clear_marks(store: Store, state: RunState, checkpoint: Checkpoint) -> None:
@@ -192,7 +212,10 @@ class _Judge:
             return True
         in_part = MANIFEST not in files and store.size(f"{folder.name}/{MANIFEST}") is None
         failed = in_part or (PENDING in files and is_pending(store, folder.name))
-        if self._retired is not None or (self._has_come_back(folder) and not _are_late(files)):
+        has_come_back = self._has_come_back(folder)
+        if has_come_back and _are_late(store, folder, files):
+            return True
+        if self._retired is not None or has_come_back:
             return failed and not self._saves.has_name(folder)
         if in_part or not self._saves.has_name(folder):
             return failed

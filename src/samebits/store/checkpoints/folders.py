@@ -17,7 +17,7 @@ from samebits.store.checkpoints.manifests import (
     Manifest,
 )
 from samebits.store.hashed import decode_hashed
-from samebits.store.log.entries import RunState, Saved
+from samebits.store.log.entries import Rewound, RunState, Saved
 from samebits.store.log.parts import FOLDER_NAME, Checkpoint, checkpoint_folder
 from samebits.store.log.records import (
     FOLDER_ENTRIES,
@@ -153,20 +153,30 @@ class LoggedSaves:
     def _save_of(self, folder: Folder) -> _Save | None:
         if folder.name in self._unbroken:
             return self._unbroken[folder.name]
-        match entry_that_saved(self._store, self._state, folder):
-            case Record(index=slot, entry=Saved(checkpoint=checkpoint)):
-                return _Save(slot, checkpoint)
+        if record := entry_that_saved(self._store, self._state, folder):
+            return _Save(record.index, _committed_by(record)[folder.name])
         return None
 
     def _saves_since(self, first: int) -> dict[str, _Save]:
-        entries, saves = self._state.entries, {}
+        entries = self._state.entries
+        saves: dict[str, _Save] = {}
         is_old = entries - first > FOLDER_ENTRIES  # A whole pack takes much memory.
         for found in scan(self._store, entries, first=first, packed=is_old):
             if not isinstance(found, Record):
                 return {}
-            if isinstance(entry := found.entry, Saved):
-                saves[entry.checkpoint.folder] = _Save(found.index, entry.checkpoint)
+            for name, checkpoint in _committed_by(found).items():
+                saves.setdefault(name, _Save(found.index, checkpoint))
         return saves
+
+
+def _committed_by(record: Record) -> dict[str, Checkpoint]:
+    """By folder. The copies that a restore has made under new names have no other entry."""
+    match record.entry:
+        case Saved(checkpoint=saved):
+            return {saved.folder: saved}
+        case Rewound(adopted=RunState() as adopted):
+            return {each.folder: each for each in (*adopted.checkpoints, *adopted.needed)}
+    return {}
 
 
 def entry_that_saved(store: Store, state: RunState, folder: Folder) -> Record | None:
@@ -186,7 +196,6 @@ def entry_that_saved(store: Store, state: RunState, folder: Folder) -> Record | 
     slots = range(STATE_EVERY, state.entries, STATE_EVERY)
     first = STATE_EVERY * bisect_left(slots, True, key=is_past)
     for _, record in read_ahead(store, range(first, min(first + STATE_EVERY + 1, state.entries))):
-        match record:
-            case Record(entry=Saved(checkpoint=saved)) if saved.folder == folder.name:
-                return record
+        if isinstance(record, Record) and folder.name in _committed_by(record):
+            return record
     return None

@@ -22,13 +22,19 @@ from samebits.store.log.entries import (
 from samebits.store.log.records import Flaw, Record, entry_name, read_record
 from samebits.store.log.run_log import RunLog, no_run
 from samebits.store.log.survey import survey
+from samebits.store.restores.incoming import entries_before_incoming
 
 _SYNCED_SECONDS = 60.0
 _LOOKS, _LOOK_SECONDS = 10, 0.1
 
 
 def settled_log(store: Store) -> RunLog:
-    """The log, without a last entry that may yet be lost, unless that entry takes work back."""
+    """The log, without a last entry that may yet be lost, unless that entry takes work back.
+
+    A backup's is without the entries that it is getting, until it has them all.
+    """
+    if entries := entries_before_incoming(store):
+        return RunLog(store, entries)
     while True:
         log = RunLog(store)
         last = log.state.entries - 1
@@ -51,6 +57,8 @@ def durable_log(store: Store) -> RunLog:
 
 def settled_survey(store: Store, head: str | None = None) -> list[Record | Flaw]:
     """`survey`, as far as `settled_log` goes, or to a `head` that the caller knows already."""
+    if entries := entries_before_incoming(store):
+        return [each for each in survey(store) if each.index < entries]
     while True:
         *before, last = found = survey(store)
         if not before or isinstance(last, Flaw) or last.hash == (head or "").strip().lower():

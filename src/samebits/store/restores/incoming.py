@@ -46,13 +46,16 @@ class _Commit(Struct, frozen=True):
 
 def is_prefix_of(copy: Store, source: Store) -> bool:
     """Whether a copy's log begins the source's, by the last entry that both have intact."""
-    last = last_index(copy)
-    if last > last_index(source):
+    if last_index(copy) > last_index(source):
         return False
-    for index in range(last, -1, -1):
-        if (ours := _hash_at(copy, index)) and (theirs := _hash_at(source, index)):
-            return ours == theirs
-    return False
+    index = last_common_entry(copy, source)
+    return index is not None and _hash_at(copy, index) == _hash_at(source, index)
+
+
+def last_common_entry(one: Store, other: Store) -> int | None:
+    """The last slot for which both logs know their entry's hash."""
+    slots = range(min(last_index(one), last_index(other)), -1, -1)
+    return next((x for x in slots if _hash_at(one, x) and _hash_at(other, x)), None)
 
 
 def _hash_at(store: Store, index: int) -> str:
@@ -100,6 +103,16 @@ def copy_entries(source: Store, target: Store, state: RunState, notes: dict[str,
     commit = _Commit(after, previous, state.entries - 1, parts, notes)
     target.create(_COMMIT, [encode_hashed(commit)[0]])
     _finish(target, commit)
+
+
+def entries_before_incoming(store: Store) -> int | None:
+    """The length of the log before a backup that is part of the way through its entries."""
+    if (data := store.appeared(_COMMIT)) is None:
+        return None
+    commit = decode_hashed(data, _Commit, store.path(_COMMIT))[0]
+    if commit.after < 0 or last_index(store) >= commit.last:
+        return None
+    return commit.after + 1 if store.read(entry_name(commit.after)) == commit.previous else None
 
 
 def finish_incoming(store: Store) -> None:
