@@ -241,6 +241,19 @@ def test_a_rewound_step_must_come_out_the_same(run, spoils):
     assert train(run, "third").reason == "finished" and not is_refused(run)
 
 
+@pytest.mark.parametrize("way", ["restore", "recover", "rewind and restore"])
+def test_so_must_one_that_a_restore_or_a_recovery_gave_up(run, way):
+    train(run, "good", 4)
+    samebits.backup(run, backup := run.with_name("backup"))
+    train(run, "good", 12)
+    if way == "rewind and restore":
+        samebits.rewind(run, 1)
+    samebits.recover(run, 4) if way == "recover" else samebits.restore(backup, run)
+    with pytest.raises(samebits.Diverged, match="Step 6 has another result than before"):
+        train(run, "bad", spoils=[6])
+    assert is_refused(run)
+
+
 def test_unless_it_is_amended(run):
     train(run, "good", 12)
     samebits.rewind(run, 4)

@@ -101,16 +101,16 @@ def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, collected):
     assert samebits.replay(run, job=job, ranks=1).ok and samebits.verify(run).ok
 
 
-def test_a_void_deletes_only_the_checkpoints_that_nobody_chose_to_keep(job, tmp_path, monkeypatch):
+def test_a_void_deletes_no_full_checkpoint_whether_or_not_it_was_kept_for_good(job, tmp_path, monkeypatch):
     monkeypatch.setenv("NODE_NAME", "b")
     saving = {"checkpoint.every": 2, "checkpoint.keep_every": 4, "checkpoint.keep": 9}
     samebits.train_reference(job, tmp_path, overrides=saving)
     log = RunLog.open(tmp_path)
     files = {c.step: sorted((tmp_path / c.folder).iterdir()) for c in log.state.checkpoints}
-    before = {file: file.read_bytes() for step in (4, 8, 12) for file in files[step]}
+    before = {file: file.read_bytes() for step in (4, 6, 8, 10, 12) for file in files[step]}
     void(log, 3, "b")
     collect_garbage(log.store, log.state)
-    assert [step for step, found in files.items() if found[0].exists()] == [2, 4, 8, 12]
+    assert [step for step, found in files.items() if found[0].exists()] == [2, 4, 6, 8, 10, 12]
     monkeypatch.setenv("NODE_NAME", "a")
     samebits.train_reference(job, tmp_path)
     assert {file: file.read_bytes() for file in before} == before

@@ -51,6 +51,7 @@ from samebits.store.checkpoints.spares import (
     has_lost_all,
     none_whole,
     set_aside_for_rechecks,
+    starting_over,
 )
 from samebits.store.evidence.children import Notes
 from samebits.store.fed_rows import LoggedRows
@@ -339,9 +340,13 @@ class ReferenceGeneration:
             except Damaged as error:
                 self._damaged[checkpoint] = str(error)
                 spares = find_spares(log)
-        if self._damaged:
+        retired = starting_over(self._damaged, log.state, spares)
+        if log.state.checkpoints and not retired:
             raise none_whole(self._damaged.values(), log.state, spares)
-        return self._trainer_for(self._job_for(log.state.amendments_through(0)), None), None
+        trainer = self._trainer_for(self._job_for(log.state.amendments_through(0)), None)
+        if retired:
+            self._append(retired)
+        return trainer, None
 
     def _append(self, entry: Entry) -> None:
         """Logs an entry, even after a prune, or an amendment that leaves the entry true."""

@@ -75,9 +75,7 @@ def keep_the_log(log: RunLog, goal: Goal) -> list[str]:
     declines = goal.named and goal.candidates.newer_than(saved)
     needs_repair = broken or _taken_back(log, goal, state.step) or any(doubts(store, state))
     goes_back = any(each.step > saved and each not in broken for each in state.checkpoints)
-    if (
-        brought := goal.brought
-    ):  # The run may have lost the rows of its later steps.
+    if brought := goal.brought:  # The run may have lost the rows of its later steps.
         goes_back = state.step > brought.state.step or saved < max(state.saved, brought.state.saved)
         lacking = set(goal.candidates.restored()).difference(state.checkpoints)
         is_same = is_same and not (goes_back or lacking)

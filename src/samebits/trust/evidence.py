@@ -34,6 +34,7 @@ from samebits.trust.rechecks import (
     Agreement,
     Dispute,
     EarlierTry,
+    Rechecks,
     Suspicion,
     rebuilt,
 )
@@ -63,14 +64,16 @@ def with_rechecks(entry: Entry, state: RunState) -> Entry:
     """The entry as it is stored after `state`."""
     match entry:
         case Rewound(adopted=RunState() as adopted):
-            rechecks = _after_adopting(all_stored(state), entry, all_stored(adopted)).rechecks
+            state = all_stored(state)
+            rechecks = _after_adopting(state, entry, all_stored(adopted)).rechecks
+            # Evidence that only the adopted state has may be against the log's results.
+            if not rechecks.suspicions and rechecks.accused == state.rechecks.accused:
+                rechecks = replace(rechecks, earlier=state.rechecks.earlier)
+                rechecks = _with_the_rewound_steps(rechecks, state, entry)
             return replace(entry, adopted=replace(adopted, rechecks=rechecks))
         case Rewound():
             rechecks = _after_rewind(state := all_stored(state), entry).rechecks
-            rewound = between(steps_of(state, [ANY_MACHINE]), entry.step + 1, state.step)
-            if rewound and not (entry.fault or _stored(state)):
-                rechecks = rechecks.plus_try(EarlierTry(state.entries, rewound))
-            return replace(entry, rechecks=rechecks)
+            return replace(entry, rechecks=_with_the_rewound_steps(rechecks, state, entry))
         case Readmitted(hostnames):
             state = _after_readmitting(all_stored(state), hostnames)
             return replace(entry, rechecks=state.rechecks)
@@ -84,6 +87,14 @@ def with_rechecks(entry: Entry, state: RunState) -> Entry:
                 state = _after_dispute(state, entry.disputed)
             return replace(entry, rechecks=state.rechecks)
     return entry
+
+
+def _with_the_rewound_steps(rechecks: Rechecks, state: RunState, entry: Rewound) -> Rechecks:
+    """Steps that are given up with no evidence against them must come out the same again."""
+    rewound = between(steps_of(state, [ANY_MACHINE]), entry.step + 1, state.step)
+    if rewound and not (entry.fault or _stored(state)):
+        return rechecks.plus_try(EarlierTry(state.entries, rewound))
+    return rechecks
 
 
 def state_after(state: RunState, entry: Entry) -> RunState:

@@ -95,9 +95,9 @@ class Fault(Struct, frozen=True):
     """A wrong result, seen at `step` of `generation`. One in a redone step has no `hosts`.
 
     It voided the steps after `kept` up to `last`, and the `checkpoints`, as (step, generation).
-    It `ended` that generation, and with `stops` the job too. The files of those that the user had
-    chosen to keep, or that only a later step casts doubt on, are `set_aside`, and so is the newest
-    if it has no `hosts`. Others are deleted.
+    It `ended` that generation, and with `stops` the job too. The files of the full ones are
+    `set_aside`. So are those of increments that the user had chosen to keep, or that only a later
+    step casts doubt on, and the newest if it has no `hosts`. Others are deleted.
     A restored log may repeat one that was found `apart` from it, in steps that it never led to.
     """
 

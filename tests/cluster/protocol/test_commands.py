@@ -8,7 +8,6 @@ from samebits.cluster.protocol import requests
 from samebits.cluster.protocol.log_writer import LogWriter
 from samebits.cluster.protocol.terms import PROTOCOL
 from samebits.config import Checkpoints
-from samebits.errors import Damaged
 from samebits.history.prune import prune
 from samebits.history.readmit import readmit
 from samebits.history.rewind import rewind
@@ -22,7 +21,6 @@ from tests.cluster.simulation.commands import command
 from tests.cluster.simulation.promises import Broken
 from tests.cluster.simulation.scenes import (
     TIMEOUT,
-    errors,
     goes_on_undisturbed,
     last_hosts,
     pick,
@@ -199,12 +197,8 @@ def test_a_prune_of_the_checkpoint_that_was_to_replace_a_damaged_one(left):
                 retire(world, *older[left:])
 
         before_the_leader_writes(world, Generation, prune_it)
-    if left:
-        recovery_time(world)
-        assert world.promises.generations[-1].checkpoint == older[0]
-    else:
-        world.finish()
-        assert [kind for kind, _ in errors(world.hosts)] == [Damaged]
+    recovery_time(world)
+    assert world.promises.generations[-1].checkpoint == (older[0] if left else None)
 
 
 @pytest.mark.slow

@@ -11,6 +11,7 @@ from samebits.config import Checkpoints, Cluster
 from samebits.errors import Diverged, Unavailable
 from samebits.store.checkpoints import retention
 from samebits.store.log.entries import Readmitted
+from samebits.store.log.parts import checkpoint_folder
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Checks
 from tests.cluster.simulation import schedules, wrong
@@ -70,7 +71,8 @@ def test_the_host_is_named_and_its_steps_are_redone_without_it(role):
     assert goes_on_undisturbed(world, 3 * TIMEOUT) and not world.promises.wrong_steps
     assert last_hosts(world) == names(world.hosts) - {bad.name} and bad.alive
     assert all(f"Host {bad.name} computes wrongly" in notices(host) for host in world.hosts)
-    assert fault.checkpoints and not any("gen-000001" in name for name in world.disk.files)
+    left = {name.rpartition("/")[0] for name in world.disk.files if "gen-000001" in name}
+    assert fault.checkpoints and left == {checkpoint_folder(*each) for each in fault.checkpoints}
 
 
 @pytest.mark.slow

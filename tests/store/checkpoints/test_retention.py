@@ -11,7 +11,7 @@ from samebits.store.log.records import Record, entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.trust.faults import Finding, Suspect
 from tests import jobs
-from tests.store.writer import Writer
+from tests.store.writer import Writer, load
 
 
 @pytest.fixture(params=["reference", "cluster"])
@@ -111,11 +111,8 @@ def test_prune_refuses_what_the_run_needs_or_lacks_and_deletes_nothing(local):
     assert local.list("checkpoints") == ["step-000000003-gen-000001"]
 
 
-OPEN_BUG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("step", [7, pytest.param(8, marks=OPEN_BUG)])
+@pytest.mark.parametrize("step", [7, 8])
 def test_a_void_sets_aside_no_failed_save_beside_a_kept_one(tmp_path, step):
     """A void names a checkpoint by its step and generation, which an increment's twin shares."""
     job, store = jobs.small_job(train__steps=30), open_store(tmp_path)
@@ -127,3 +124,14 @@ def test_a_void_sets_aside_no_failed_save_beside_a_kept_one(tmp_path, step):
     assert void.fault.set_aside == ((8, 1),) and log.append(void)
     samebits.train_reference(job, store.url, until=12)
     assert not store.files(failed)
+
+
+def test_a_void_deletes_no_full_checkpoint(local):
+    writer = Writer(local, keep=3).save(1, 2, 3)
+    before = writer.log.state.checkpoints
+    finding = Finding(1, 3, (Suspect("a-0", "a", True),), "It erred.")
+    writer.append(_void(finding, 0, False, writer.log.state))
+    Writer(local).save(1, 2, 3, 4)
+    for checkpoint in Writer(local).log.state.voided:
+        load(local, checkpoint)
+    assert RunLog(local).state.voided == before

@@ -36,7 +36,7 @@ from samebits.errors import Diverged, Refused
 from samebits.results.record import StepRecord
 from samebits.results.scripts import Script
 from samebits.results.times import Times
-from samebits.store.checkpoints.spares import Spares, none_whole
+from samebits.store.checkpoints.spares import Spares, none_whole, starting_over
 from samebits.store.log.entries import RunState
 from samebits.store.log.parts import Setbacks
 from samebits.trust.faults import hostname_of, machine_of
@@ -250,7 +250,7 @@ class Gatherer:
         return [host for host in hosts if host not in doubted]
 
     def _lacks_checkpoint(self) -> bool:
-        """After damage, look for spares. With no checkpoint left to try, end the job."""
+        """After damage, look for spares. With no checkpoint left, start over or end the job."""
         policy, state = self._policy, self._log.state
 
         def found(spares: Spares) -> None:
@@ -260,9 +260,11 @@ class Gatherer:
             untils = (member.pong.until for member in self._membership.members.values())
             self._log.ask(requests.FindSpares(min(self._setup.steps_in(state), *untils)), found)
         elif state.checkpoints and not policy.checkpoint(state):
-            self._ending.fail(
-                m.Failure.of(none_whole(policy.damaged.values(), state, policy.spares))
-            )
+            if entry := starting_over(policy.damaged, state, policy.spares):
+                self._log.propose(entry, lambda: None, afresh=lambda: None)
+            else:
+                error = none_whole(policy.damaged.values(), state, policy.spares)
+                self._ending.fail(m.Failure.of(error))
         else:
             return False
         return True

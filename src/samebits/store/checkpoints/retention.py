@@ -174,7 +174,8 @@ def is_garbage(state: RunState, step: int, generation: int, is_increment: bool =
     name = (step, generation), is_increment
     if any((c.place, c.is_increment) == name for c in state.with_files + rechecked):
         return False
-    if any((step, generation) in fault.set_aside for fault in state.checks.faults):
+    is_set_aside = any((step, generation) in fault.set_aside for fault in state.checks.faults)
+    if is_set_aside and any((c.place, c.is_increment) == name for c in state.voided):
         return False
     # Increments are committed while a full save is under way, but never after their full twin.
     saved = (state.checkpoints if is_increment else state.full_checkpoints) + rechecked

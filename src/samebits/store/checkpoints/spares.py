@@ -1,14 +1,14 @@
 """What a run can go on from once a checkpoint that its log keeps has turned out damaged."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 
 from msgspec import Struct
 
 from samebits.errors import Damaged
-from samebits.store.checkpoints.folders import checkpoint_in, unkept_folders
+from samebits.store.checkpoints.folders import checkpoint_in, saved_past_the_log, unkept_folders
 from samebits.store.checkpoints.soundness import Depth, FileCheck
-from samebits.store.log.entries import RunState
+from samebits.store.log.entries import Retired, RunState
 from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 from samebits.store.restores.marks import is_voided
@@ -18,10 +18,12 @@ class Spares(Struct, frozen=True):
     """Checkpoints that the log doesn't keep, but that have their files and their step's digest.
 
     `too_late` is the step of the first that leaves the job no step to take. It is not `proven`.
+    If some were saved `past_the_log`, only `recover` can take them up.
     """
 
     proven: tuple[Checkpoint, ...] = ()
     too_late: int = 0
+    past_the_log: bool = False
 
 
 def find_spares(log: RunLog, before: int = 2**48) -> Spares:
@@ -45,6 +47,7 @@ def find_spares(log: RunLog, before: int = 2**48) -> Spares:
     return Spares(
         tuple(c for c in proven if c.step < before),
         next((c.step for c in proven if before <= c.step < state.step), 0),
+        bool(saved_past_the_log(store, state)),
     )
 
 
@@ -56,7 +59,7 @@ def set_aside_for_rechecks(log: RunLog) -> tuple[Checkpoint, ...]:
 
 
 def has_lost_all(state: RunState) -> bool:
-    """Whether skipping damaged entries has left the log no checkpoint. A spare then saves time."""
+    """Whether damage has left the log no checkpoint. A spare then saves time."""
     return bool(state.damaged and state.step and not state.checkpoints)
 
 
@@ -68,6 +71,20 @@ def best_first(state: RunState, spares: Spares) -> list[Checkpoint]:
             place = next((i for i, c in enumerate(order) if c.step < spare.step), len(order))
             order.insert(place, spare)
     return order
+
+
+def starting_over(
+    damaged: Mapping[Checkpoint, str], state: RunState, spares: Spares
+) -> Retired | None:
+    """The entry after which a run whose kept checkpoints are all `damaged` redoes its steps.
+
+    That is for a run that has only one chain, which one file can break. To lose several takes a
+    failing store or machine, and the user then chooses between a backup and the run's start.
+    """
+    bases = {each.base or each.place for each in state.checkpoints}
+    if len(bases) != 1 or state.origin or spares.too_late or spares.past_the_log:
+        return None
+    return Retired(state.checkpoints, " ".join(dict.fromkeys(damaged.values())))
 
 
 def none_whole(problems: Iterable[str], state: RunState, spares: Spares) -> Damaged:

@@ -70,7 +70,7 @@ def _fold(state: RunState, entry: Entry) -> RunState:
             return _save(state, entry.checkpoint)
         case Retired():
             damaged = state.damaged + (entry.checkpoints if entry.damage else ())
-            return replace(_retire(state, entry.checkpoints), damaged=damaged)
+            return replace(_retire(state, entry), damaged=damaged)
         case Pinned(steps):
             return _pin(state, steps)
         case RowsLost():
@@ -255,11 +255,12 @@ def _pin(state: RunState, steps: tuple[int, ...]) -> RunState:
     return replace(state, current=replace(state.current, retention=retention))
 
 
-def _retire(state: RunState, retired: tuple[Checkpoint, ...]) -> RunState:
-    gone = set(retired)
+def _retire(state: RunState, entry: Retired) -> RunState:
+    gone = set(entry.checkpoints)
     _require(gone <= set(state.checkpoints), "only a kept checkpoint can be retired")
     kept = tuple(c for c in state.checkpoints if c not in gone)
-    _require(bool(kept) or not gone, "the last checkpoint can't be retired")
+    starts_over = entry.damage and not state.origin
+    _require(bool(kept or starts_over or not gone), "the last checkpoint can't be retired")
     return replace(state, checkpoints=kept)
 
 
