@@ -101,7 +101,9 @@ def test_nothing_loads_a_voided_checkpoint(log, job, tmp_path, collected):
     assert samebits.replay(run, job=job, ranks=1).ok and samebits.verify(run).ok
 
 
-def test_a_void_deletes_no_full_checkpoint_whether_or_not_it_was_kept_for_good(job, tmp_path, monkeypatch):
+def test_a_void_deletes_no_full_checkpoint_whether_or_not_it_was_kept_for_good(
+    job, tmp_path, monkeypatch
+):
     monkeypatch.setenv("NODE_NAME", "b")
     saving = {"checkpoint.every": 2, "checkpoint.keep_every": 4, "checkpoint.keep": 9}
     samebits.train_reference(job, tmp_path, overrides=saving)

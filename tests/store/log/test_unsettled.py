@@ -11,6 +11,7 @@ from samebits.audit import step_history as history
 from samebits.cli.log import command
 from samebits.errors import Rejected
 from samebits.store import open_store
+from samebits.store.backends.s3_requests import Requests
 from samebits.store.log.endings import sweep_finished
 from samebits.store.log.entries import Retired, Rewound
 from samebits.store.log.records import entry_name
@@ -42,9 +43,18 @@ def test_status_shows_it_only_once_it_is_durable(power):
 
 
 def test_status_shows_it_once_it_is_old(power, monkeypatch):
-    now = time.time
-    monkeypatch.setattr(time, "time", lambda: now() + 61)
+    age = Requests.age
+    monkeypatch.setattr(Requests, "age", lambda *arguments: age(*arguments) + 61)
     assert samebits.status(power.store.url).checkpoints == (2,)
+
+
+@pytest.mark.slow
+def test_a_backup_on_a_fast_clock_leaves_it_out(power, monkeypatch, tmp_path):
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + 90)
+    head = samebits.backup(power.store.url, tmp_path / "backup").head
+    power.cut()
+    assert head == RunLog.open(power.store.url).head
 
 
 def test_status_shows_the_end_of_a_copy_at_once(power):

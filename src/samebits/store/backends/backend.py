@@ -33,6 +33,9 @@ class Backend(Protocol):
     def is_settled(self, name: str) -> bool:
         """False if a log entry's writer is known not to have finished `settle`. It only reads."""
 
+    def age(self, name: str) -> float:
+        """A file's seconds by the store's own clock, or infinity if it was durable at once."""
+
     def replace(self, name: str, data: bytes) -> None:
         """Overwrites the file atomically. In `checkpoints/`, `settle` then makes it durable."""
 

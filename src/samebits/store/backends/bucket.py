@@ -1,6 +1,7 @@
 """The client of an S3-compatible bucket or an Azure container, for stores and for token files."""
 
 import hashlib
+import math
 import os
 import queue
 import re
@@ -106,6 +107,12 @@ class Bucket:
         if self.read(_mark_of(name), _SMALL_UPLOAD) == _word_for(name, self._head(name)):
             return True
         return not any(mark.startswith("log-") for mark in self.list(_MARKS, False))
+
+    def age(self, name: str) -> float:
+        if not self._is_s3:
+            return math.inf
+        with self._translated():
+            return self._requests.age(self._requests.key(name))
 
     def replace(self, name: str, data: bytes) -> None:
         """Where ETags are no MD5s, another writer's object may hide ours before we can see it.

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import math
 import mmap
 import os
 import shutil
@@ -65,6 +66,9 @@ class Directory:
 
     def is_settled(self, name: str) -> bool:
         return True
+
+    def age(self, name: str) -> float:
+        return math.inf
 
     def replace(self, name: str, data: bytes) -> None:
         self._require_mounted(name)

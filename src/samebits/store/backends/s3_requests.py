@@ -7,6 +7,7 @@ import os
 import ssl
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from email.utils import parsedate_to_datetime
 from functools import cached_property
 from typing import TYPE_CHECKING
 from urllib.parse import quote, unquote, unquote_plus, urlencode, urlsplit
@@ -102,6 +103,19 @@ class Requests:
         reply = self.signed("DELETE", key, query)
         if reply.status != 204 and (reply.data or REQUEST_ID not in reply.headers):
             raise OSError(PAGE)
+
+    def age(self, key: str) -> float:
+        """Seconds since an object was written, by the server's clock, or 0 if it is gone."""
+        try:
+            headers = self.signed("GET", key, {}).headers
+        except Failed as answer:
+            if answer.code == "NoSuchKey":
+                return 0.0
+            raise
+        if not ("Date" in headers and "Last-Modified" in headers):
+            raise OSError(PAGE)
+        now, written = (parsedate_to_datetime(headers[each]) for each in ("Date", "Last-Modified"))
+        return (now - written).total_seconds()
 
     def unsigned(self, path: str) -> "BaseHTTPResponse":
         """Whatever the endpoint answers for a page that needs no keys."""

@@ -147,7 +147,7 @@ def _lasts(store: Store, index: int, hash: str) -> bool:
                 "that the log's last entry is durable.",
                 stacklevel=4,
             )
-        deadline = time.monotonic() + _SYNCED_SECONDS  # The writer's clock may be ahead.
+        deadline = time.monotonic() + _SYNCED_SECONDS  # The store's clock may be set back.
         while not (_is_marked(store, index) or _is_synced(store, index)):
             if time.monotonic() >= deadline:
                 break
@@ -171,5 +171,8 @@ def _is_marked(store: Store, index: int) -> bool | None:
 
 
 def _is_synced(store: Store, index: int) -> bool:
-    is_old = read_record(store, index).time < time.time() - _SYNCED_SECONDS
-    return is_old or store.appeared(entry_name(index + 1)) is not None
+    read_record(store, index)  # which raises if the entry has been lost
+    if store.appeared(entry_name(index + 1)) is not None:
+        return True
+    name = entry_name(index)
+    return store.retry("read", name, lambda: store.backend.age(name)) > _SYNCED_SECONDS
