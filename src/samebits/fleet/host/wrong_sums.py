@@ -9,10 +9,6 @@ from samebits.fleet import coding, hashes
 from samebits.fleet.transfers import Frame
 from samebits.optim.state_shards import StateShard
 
-_KNOWN_SUM = (
-    1944288675  # of the test's frame. A host whose checks are all wrong agrees with itself.
-)
-
 
 class WrongSums(Diverged):
     """The host has added or held sums wrongly, and so may have spoiled earlier updates too.
@@ -52,12 +48,12 @@ def is_sound(frame: Frame, payload: coding.Payload, shard: StateShard) -> bool:
 
 def _adds_wrongly() -> bool:
     """Whether a frame that this host makes for itself spoils a total. It has sums of every size."""
-    mixed = np.arange(30 * 4096, dtype=np.uint32) ** 2 * np.uint32(2654435761)
-    values = mixed.view(np.int32).reshape(30, 4096) >> np.arange(2, 32, dtype=np.int32)[:, None]
+    values = np.random.default_rng(0).integers(-(2**29), 2**29, (30, 4096), np.int32)
+    values >>= np.arange(len(values), dtype=np.int32)[:, None]
     (part, code), total = coding.encode(values, 0), values.copy()
     try:
         coding.add(total, 0, [part], code)
     except ValueError:
         return True
-    is_checked = hashes.of_sums(total, 0) == 2 * _KNOWN_SUM % 2**32 and part.sum == _KNOWN_SUM
+    is_checked = hashes.of_sums(total, 0) == 2 * part.sum % 2**32
     return not (is_checked and np.array_equal(total, 2 * values))
