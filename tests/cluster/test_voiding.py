@@ -88,6 +88,32 @@ def test_the_next_start_logs_a_finding_that_an_outage_kept_out(run, tmp_path, mo
     assert not list(state.rglob("*.json"))
 
 
+NO_DIFFERENCE_IS_SETTLED = """
+import os, runpy, threading
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+from samebits.training.spot_checks.checks import SpotChecks
+
+def conclude(checks, step, total, *more, real=SpotChecks.conclude):
+    if total.difference:
+        threading.Event().wait()
+    return real(checks, step, total, *more)
+
+SpotChecks.conclude = conclude
+runpy.run_module("tests.training.spot_checks.bad_core", run_name="__main__")
+"""
+
+
+def test_the_log_has_a_difference_before_the_ranks_have_settled_it(run, tmp_path):
+    samebits.train(CONFIG, run.url, ranks=2, until=2)
+    words = "backward", "3", "train", str(CONFIG), "--run", run.url, "--ranks=2", OFTEN
+    disk = f"XDG_STATE_HOME={tmp_path / 'lost'}"
+    job = run.adopt(["env", disk, sys.executable, "-c", NO_DIFFERENCE_IS_SETTLED, *words])
+    run.wait(lambda: run.state.rechecks.suspicions, "a difference")
+    kill(*descendants(job.pid), job.pid)
+    job.wait()
+    assert "a spot check differed" in samebits.verify(run.url).unproven[0]
+
+
 def test_sweeps_add_up_over_generations_that_are_each_too_short_for_three(run):
     """Seven steps check 1 to 40 pieces, and three sweeps take 57."""
     for until in range(7, 7 * 70, 7):

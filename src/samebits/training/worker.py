@@ -28,7 +28,7 @@ from samebits.optim import optimizer, quanta
 from samebits.results import digest, held_out, metrics
 from samebits.results.non_finite import naming_bad_data
 from samebits.results.record import StepRecord
-from samebits.results.spot_checks import Turns
+from samebits.results.spot_checks import Difference, Turns
 from samebits.system import shared
 from samebits.training.compute import ComputeSide
 from samebits.training.compute.assigned import AssignedCompute
@@ -223,6 +223,9 @@ class Worker:
         # The next step's checks would come after these scores had been committed.
         self._copies.check_all(self.state.step)
         return held_out.means(self._spec.graph, total.sums)
+
+    def tell_of_differences(self, differed: Callable[[Difference, bool], None]) -> None:
+        self._checks.differed = differed
 
     def all_flags(self, flags: int) -> int:
         """All ranks' flags, OR-ed, after a held-out pass: orders may have come during it."""

@@ -35,7 +35,7 @@ from samebits.cluster.protocol.messages import (
 from samebits.cluster.protocol.plans import Orders
 from samebits.config import Cluster
 from samebits.errors import Unavailable
-from samebits.fleet.messages import Table
+from samebits.fleet.messages import Differed, Table
 from samebits.job import Job
 from samebits.job.amended import Change
 from samebits.job.feeding import with_fed_rows
@@ -313,9 +313,12 @@ class ForkServer:
         if self._host_process:  # Other hosts then learn at once that this one is gone.
             self._kill()
 
-    def _collect(self, rank: int, ranks: int, report: Report | Trouble | Stack) -> None:
+    def _collect(self, rank: int, ranks: int, report: Report | Trouble | Stack | Differed) -> None:
         if isinstance(report, Stack):
             self._stacks[rank] = report.text
+            return
+        if isinstance(report, Differed):
+            self._agent.send(report)
             return
         if isinstance(report, Trouble):
             self._report(report)

@@ -25,7 +25,9 @@ from samebits.cluster.protocol.colocation import machines_of, ranks_beside
 from samebits.cluster.protocol.messages import Failure, Ready, Stepped, Trouble, Written
 from samebits.data import Dataset
 from samebits.errors import Damaged, Unavailable
+from samebits.fleet.messages import Differed, Member
 from samebits.results import held_out
+from samebits.results.spot_checks import Difference
 from samebits.store.checkpoints.frozen import FrozenWeights
 from samebits.store.checkpoints.snapshot import Snapshot, upload_ticket
 from samebits.store.checkpoints.sums import SumsRecorder
@@ -126,6 +128,7 @@ class Rank:
             worker = Worker(
                 context.job, context.layout, context.memory, process, *checks, self._make_rows
             )
+            worker.tell_of_differences(self._on_difference)
             worker.state.held_up = context.activity.held_up
             owned = (block for block, _ in worker.optimizer.blocks())
             self._frozen = FrozenWeights(context.store, worker.job.spec, worker.job.weights, owned)
@@ -352,6 +355,11 @@ class Rank:
         place = workers.index(context.plan.hosts[context.host].name)
         context.orders.wait_to_upload(upload_ticket(place, len(workers), self._saves))
         self._saves += 1
+
+    def _on_difference(self, difference: Difference, unsettled: bool) -> None:
+        plan = self._context.plan
+        hosts = tuple(Member(host.name, "", b"", host.hostname) for host in plan.hosts)
+        self._report(Differed(plan.generation, hosts, difference, unsettled))
 
     def _trouble(self, error: BaseException, kind: str = "error") -> Trouble:
         failure = Failure.of(processes.portable(error, f"Rank {self._rank}"))

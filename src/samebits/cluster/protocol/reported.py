@@ -60,7 +60,9 @@ class Reported:
 def _inquires(pong: m.Pong) -> bool:
     """Whether the host still has the processes that found an unsettled difference."""
     finding = pong.finding
-    return bool(finding and finding.unsettled and 0 < pong.fleet <= finding.generation)
+    if not (finding and finding.unsettled):
+        return False
+    return 0 < (pong.fleet or pong.generation) <= finding.generation
 
 
 def _has_total(state: RunState, hostname: str, generation: int) -> bool:

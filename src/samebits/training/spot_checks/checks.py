@@ -29,7 +29,11 @@ STEPS_A_PIECE = 2  # whose budget its bytes may take, so that a sweep of 20 kind
 
 
 class SpotChecks:
-    """`budget` is the part of the steps' time to spend. Make this before any kernel is bound."""
+    """`budget` is the part of the steps' time to spend. Make this before any kernel is bound.
+
+    A rank that finds a difference tells `differed` at once, as unsettled, since the step may never
+    end. It tells it again once the ranks have settled one.
+    """
 
     def __init__(
         self,
@@ -59,6 +63,7 @@ class SpotChecks:
         self._earlier_work = 0
         self._saw_update = False  # in the last step that was watched
         self._debts = Debts()
+        self.differed: Callable[[Difference, bool], None] = lambda difference, unsettled: None
         self._held: dict[Kind, Piece | None] = {}  # drawn, and to be given in the next round
 
     def begin(self, step: int) -> None:
@@ -104,6 +109,7 @@ class SpotChecks:
                     self._differed = piece
                     ours = self._result(redone.hash)
                     difference = Difference(step - 1, piece.recipe.kind, piece.result, ours)
+                    self.differed(difference, True)
         nbytes = max(_size(self._given), _size([piece for _, piece in received]))
         turns = self._coverage.turns(new.union(self._schedule.taken))
         moving = nbytes * self._byte_seconds()
@@ -133,6 +139,8 @@ class SpotChecks:
             for party in difference.original, difference.checker:
                 own = self._examined(difference) if party.rank == self._mesh.rank else None
                 difference = all_reduce(Tally(difference=own)).difference or difference
+        if difference and self._differed:
+            self.differed(difference, False)
         self._given = None
         if not (kinds := self._schedule.account(step - 1, total)):
             first_turns = self._coverage.turns(sorted(total.first_kinds))
