@@ -37,6 +37,7 @@ ABSENCES_ALLOWED = 2  # Pauses and cuts say nothing about the job, so they never
 # A host that the job can't spare ends alone once it has failed in every place, within these limits.
 FEWEST_PLACES, MOST_PLACES = 3, 8
 MOST_UNSAVED = 100  # failed generations with no new checkpoint, after which the job ends
+NO_FILES = "failed since a commit last had its files"
 IN_DOUBT = "it is in doubt, and too few hosts can judge it"
 
 
@@ -87,6 +88,10 @@ class FailurePolicy:
         self.spares = Spares()
         self._unsaved = 0
         self._cases = {key: c for key, c in self._cases.items() if not RULES[key[0]].until_saved}
+
+    def on_files_committed(self, owners: Collection[str]) -> None:
+        """A fleet's host is forgiven for its own work only."""
+        self.quarantine.forgive(NO_FILES, but=self._membership.members.keys() - set(owners))
 
     def checkpoint(self, state: RunState) -> Checkpoint | None:
         """The best checkpoint that is not known to be damaged."""
@@ -365,11 +370,12 @@ class FailurePolicy:
         rule = RULES[way]
         # One that was used though in quarantine can't be left out. It makes way for a replacement.
         places = min(max(len(plan.workers), FEWEST_PLACES), MOST_PLACES)
-        dismissed = {
-            name: lasting_failure(trouble, case.witnesses[name], case.step, trouble.failure.text)
-            for name, trouble in troubles.items()
-            if name in self.quarantine and case.witnesses[name] >= max(rule.tries, places)
-        }
+        most, dismissed = max(rule.tries, places), {}
+        for name, trouble in troubles.items():
+            # A fleet commits a step before the host has shards again, which ends the case.
+            is_lasting = bool(plan.fleet) and self.quarantine.strike(name, NO_FILES, most - 1)
+            if name in self.quarantine and (is_lasting or case.witnesses[name] >= most):
+                dismissed[name] = lasting_failure(trouble, most, case.step, trouble.failure.text)
         if dismissed:
             return Verdict(f"{cause}, so {some(list(dismissed))} had to leave", None, dismissed)
         if first.kind == "killed":  # Kills that strike at random are no host's fault.

@@ -206,7 +206,7 @@ class Leader:
         self.resign(self._gatherer.cause)
 
     def _step_down_for_slow_commits(self) -> None:
-        """At once: the next leader redoes the unsaved steps sooner than this one commits them."""
+        """At once: the log fences this leader, and the next commits its steps sooner."""
         context = self._context
         context.left_out_until = context.now + FIRST_TERM * context.timeout
         self.resign(f"the leader {context.name} held up the job with slow commits", is_slow=True)
@@ -234,7 +234,7 @@ class Leader:
             committer.advance()
         elif self._gatherer.fleet and not self._policy.has_failed_at(self._log.state.step):
             self._gatherer.early_leaves.give_out(self._gatherer.survivors(), self._log.state)
-        if isinstance(monitor, GenerationMonitor) and monitor.needs_a_faster_leader():
+        if monitor and monitor.needs_a_faster_leader():
             self._step_down_for_slow_commits()
             return
         self._log.collect_if_due(self._on_collected)
@@ -384,7 +384,7 @@ class Leader:
         self._log.collect_later()
         self._has_begun, self._has_lost_a_file = True, False
         self._gatherer.on_begun()
-        self.membership.absent.clear()
+        self.membership.go_on_without_the_absent()
         self.membership.ping(*self._heartbeat)
 
     def _begin_lockstep(

@@ -8,7 +8,8 @@
     steps      the committed step and the two open ones: their tries, decisions and hashes
     scores     which steps have a held-out pass, and what its leaves add up to
     saves      the full saves under way
-    deadlines  which hosts hold up the others
+    debts      how long the job has waited for each host
+    waits      which hosts hold up the commits
 
 It remembers nothing that the log and the hosts' next reports can't tell another leader.
 """

@@ -8,8 +8,6 @@ import math
 from collections.abc import Collection, Mapping
 from statistics import median_low
 
-FAR_SLOWER = 4  # times the usual owner's seconds
-HIDDEN = 0.25  # of a step's passes, by which an owner may be later still
 # Added to every update's time, so that no shard moves for what a step would hardly notice.
 NOISE_SECONDS, NOISE_OF_PASSES = 2.0, 0.05
 LEAST_PACE, MOST_PACE = 0.2, 1.2  # A faster host has no more memory.
@@ -18,15 +16,12 @@ LEAST_PACE, MOST_PACE = 0.2, 1.2  # A faster host has no more memory.
 class Paces:
     """`of` has each owner's speed in its last few updates, where the usual one's is 1."""
 
-    def __init__(self, patience: float) -> None:
-        self._patience = patience
+    def __init__(self) -> None:
         self.of: dict[str, float] = {}
         self.usual_seconds = math.inf  # of the last step's updates
         self._loads: Mapping[str, int] = {}  # in work
         self._since: dict[str, float] = {}  # for those at work
         self._seconds: dict[str, float] = {}  # for the others, in the step under way
-        self._named: set[str] = set()  # as too slow, in that step
-        self._done, self._hidden = 0, 0.0
 
     def note(
         self, updating: Collection[str], done: Collection[str], loads: Mapping[str, int], now: float
@@ -35,21 +30,7 @@ class Paces:
         for name in sorted(self._since.keys() & done):
             self._seconds[name] = max(self._seconds.get(name, 0), now - self._since[name])
         self._since = {name: self._since.get(name, now) for name in sorted(updating)}
-        self._loads, self._done = loads, len(done)
-
-    def too_slow(self, now: float) -> list[str]:
-        """Each owner that was left out in this step doubles the time, so the step must end."""
-        if not self._seconds or self._done <= len(self._since):
-            return []
-        factor = 2 ** len(self._named - self._loads.keys())
-        grace = self._patience + self._hidden
-        late = [
-            name
-            for name, since in self._since.items()
-            if now - since > factor * (FAR_SLOWER * self._expected(name) + grace)
-        ]
-        self._named.update(late)
-        return late
+        self._loads = loads
 
     def on_committed(self, seconds_of_passes: float) -> None:
         """A pace goes halfway to this step's, since half of a host's slowness soon passes."""
@@ -57,13 +38,8 @@ class Paces:
         usual = median_low([x / self._loads[name] for name, x in timed.items()] or [0.0])
         noise = NOISE_SECONDS + NOISE_OF_PASSES * seconds_of_passes
         self.usual_seconds = median_low(timed.values() or [math.inf])
-        self._hidden = HIDDEN * seconds_of_passes
         before, self.of = self.of, {}
         for name, seconds in timed.items():
             pace = (usual * self._loads[name] + noise) / (seconds + noise)
             self.of[name] = min(max(math.sqrt(before.get(name, 1) * pace), LEAST_PACE), MOST_PACE)
-        self._since, self._seconds, self._named = {}, {}, set()
-
-    def _expected(self, name: str) -> float:
-        usual_load = median_low(self._loads.values())
-        return median_low(self._seconds.values()) * max(self._loads.get(name, 0) / usual_load, 1)
+        self._since, self._seconds = {}, {}

@@ -20,11 +20,19 @@ class Work(NamedTuple):
     """The hosts that are `owing` work on a shard, and could do it now.
 
     Of those that have all that a decided step needs, some are still `updating` and the rest `done`.
+    Others are `acquiring` a state, or `summing`, which includes applying the last commit. Of the
+    former, some are `rebuilding`, and the rest are `handing_over` together with their donors.
+    `totals` has, for each owner, a bit for each leaf of the next step that all its totals have.
     """
 
     owing: set[str]
     updating: set[str]
     done: set[str]
+    acquiring: set[str]
+    summing: set[str]
+    rebuilding: set[str]
+    handing_over: set[str]
+    totals: dict[str, int]
 
 
 class Status:
@@ -97,29 +105,41 @@ class Status:
 
     def work_by_host(self, saves: Iterable[m.Save]) -> Work:
         decided, owners = self._steps.decided, self._owners.of
+        count = self._spec.leaves(self._steps.next.id.step) if self._steps.next else 0
         owing = {owners[shard].host for save in saves for shard in save.missing}
-        waiting, updating = set(), set()
+        acquiring, summing, waiting, updating = (set[str]() for _ in range(4))
+        rebuilding, handing_over = set(), set()
+        totals: dict[str, int] = {}
         for shard, owner in enumerate(owners):
-            if not self.settled(shard):
-                waiting.add(owner.host)
-                owing.add(owner.host)
-            elif (lacks_leaves := self._unsummed(shard)) is not None:
-                waiting.add(owner.host)
-                if not lacks_leaves:
-                    owing.add(owner.host)
+            added = self._unsummed(shard)
+            totals[owner.host] = totals.get(owner.host, -1) & (-1 if added is None else added)
+            if not self.has_state(shard):
+                acquiring.add(owner.host)
+                if owner.donor:
+                    handing_over |= {owner.host, owner.donor}
+                else:
+                    rebuilding.add(owner.host)
+            elif not self.settled(shard):
+                summing.add(owner.host)
+            elif added is not None:
+                (summing if added.bit_count() == count else waiting).add(owner.host)
             elif decided and not self.ready(shard, decided):
                 updating.add(owner.host)
-        done = {owner.host for owner in owners} - waiting - updating if decided else set()
-        return Work(owing | updating, updating - waiting, done)
+        owing |= acquiring | summing | updating
+        waiting |= acquiring | summing
+        done = totals.keys() - waiting - updating if decided else set()
+        updating -= waiting
+        summing -= acquiring
+        return Work(owing, updating, done, acquiring, summing, rebuilding, handing_over, totals)
 
     def _unsummed(self, shard: int) -> int | None:
-        """How many leaves the next step's total lacks, or None if nothing is left to do for it."""
+        """The leaves in the next step's total, or None if nothing is left to do for it."""
         following = self._steps.next
         if not (following and self._shards[shard].uses):
             return None
         if self.of_try(m.Summed, shard, following.id):
             return None
-        return self._spec.leaves(following.id.step) - self.added(shard, following.id).bit_count()
+        return self.added(shard, following.id)
 
     def _get(
         self, kind: type[Kind], shard: int, step: int, tenure: m.Serial | None = None

@@ -9,14 +9,15 @@ from msgspec.structs import replace
 from samebits.errors import SamebitsError
 from samebits.fleet import messages as m
 from samebits.fleet.table.checks import Checks
-from samebits.fleet.table.deadlines import Deadlines
 from samebits.fleet.table.hosts import FleetHost, HostView
 from samebits.fleet.table.leaves import Leaves, has_time
 from samebits.fleet.table.owners import Owners
+from samebits.fleet.table.paces import Paces
 from samebits.fleet.table.saves import Saves, WholeSave
 from samebits.fleet.table.scores import Scoring
 from samebits.fleet.table.status import Status
 from samebits.fleet.table.steps import Steps, digest_of
+from samebits.fleet.table.waits import Waits
 from samebits.optim import quanta
 from samebits.optim.state_shards import shards_of
 from samebits.results import held_out
@@ -77,7 +78,7 @@ class FleetTable:
         self._steps = Steps(spec, self._shards, fleet, chain, part_by_part)
         self._status = Status(spec, self._shards, generation, self._owners, self._steps)
         self._saves = Saves(len(self._shards), generation)
-        self._deadlines = Deadlines(leader, patience, watchdog)
+        self._paces, self._waits = Paces(), Waits(leader, patience, watchdog)
         self._roll_call_until = now + ROLL_CALL * patience if fleet < generation else None
         self._taken_over: Sequence[m.Ownership] = ()  # as the roll call found them
         self._parts: dict[str, tuple[m.Serial, object]] = {}  # of tables, and when each changed
@@ -197,7 +198,10 @@ class FleetTable:
         work = self._status.work_by_host(self._saves.wanted())
         self.owing = work.owing
         loads = {name: load.work for name, load in self._owners.loads().items()}
-        self._to_drop = self._deadlines.to_drop(self._hosts, loads, work, now)
+        here, following = self._hosts.keys(), self._steps.next
+        self._paces.note(work.updating & here, work.done & here, loads, now)
+        leaves = self._leaves.tries.get(following.id) if following else None
+        self._to_drop = self._waits.to_drop(self._hosts, loads, work, leaves, now)
         self._publish(last)
 
     def hosts_with_news(self) -> list[str]:
@@ -248,7 +252,8 @@ class FleetTable:
         self._steps.on_committed(chain, self._committing)
         self._whole, self._committing, self._may_even_out = None, [], True
         self._status.forget_older_steps()
-        self._deadlines.paces.on_committed(self.seconds_of_passes())
+        self._paces.on_committed(self.seconds_of_passes())
+        self._waits.on_committed(self.seconds_of_passes())
 
     def begin_save(self) -> None:
         """Has the committed step saved in full. Steps go on meanwhile."""
@@ -292,7 +297,7 @@ class FleetTable:
 
     def _paced_cores(self) -> dict[str, float]:
         """Of the hosts that stay."""
-        paces, views = self._deadlines.paces.of, self._hosts.values()
+        paces, views = self._paces.of, self._hosts.values()
         return {x.name: x.host.cores * paces.get(x.name, 1) for x in views if not x.host.is_leaving}
 
     def _able_heirs(self) -> dict[str, float]:
@@ -409,7 +414,7 @@ class FleetTable:
         return self._scoring.scored(self._spec, steps.record, results) if results else None
 
     def _publish(self, last_step: int) -> None:
-        enough = ENOUGH_PASSES * self._deadlines.paces.usual_seconds * len(self._hosts)
+        enough = ENOUGH_PASSES * self._paces.usual_seconds * len(self._hosts)
         members = tuple(view.host.member for view in self._hosts.values())
         judges = tuple(name for name, view in self._hosts.items() if view.has_reported)
         parts = {

@@ -6,7 +6,6 @@
     changes      joins, notices, losses and troubles, none of which ends another host's processes
     tracker      the table's whole steps and saves, and when a full save is due
     time_kept    where the hosts' time goes
-    slow_leader  whether another host would commit far sooner
     monitor      sends the tables, and says when the generation ends
     committer    writes all that to the log
 

@@ -112,8 +112,10 @@ class FleetCommitter(BaseCommitter):
             self.tracker.taken = None
 
     def _on_increment(self) -> None:
+        owners = self.tracker.table.owners
         self.tracker.on_increment(committed_chain(self._log.state))
         self._policy.on_saved(self.tracker.workers, self.tracker.idle)
+        self._policy.on_files_committed(owners)
         self._membership.go_on_without_the_absent()
         self._look_at = self._context.now + 2 * self._context.beat
         news = m.Committed(self.tracker.plan.generation, self.tracker.orders)

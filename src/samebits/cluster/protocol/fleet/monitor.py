@@ -10,7 +10,6 @@ from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict, summary
 from samebits.cluster.protocol.fleet.changes import Changes, works_through_notice
 from samebits.cluster.protocol.fleet.members import Change, FleetMembers
-from samebits.cluster.protocol.fleet.slow_leader import SlowLeader
 from samebits.cluster.protocol.fleet.takeover import wrong_results
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.cluster.protocol.membership import Member, Membership, some
@@ -18,7 +17,7 @@ from samebits.cluster.protocol.monitor import AMENDED
 from samebits.cluster.protocol.overdue import Overdue
 from samebits.cluster.protocol.placement import has_judges
 from samebits.cluster.protocol.plans import Orders
-from samebits.cluster.protocol.quarantine import FIRST_TERM
+from samebits.cluster.protocol.slow_path import SlowPath
 from samebits.cluster.protocol.watchdog import Watchdog
 from samebits.cluster.protocol.wrong_hosts import suspect_of
 from samebits.errors import Diverged, Unavailable
@@ -61,7 +60,7 @@ class FleetMonitor:
         self.steps_down = ""
         self.overdue = Overdue(context, membership, tracker)
         self._watchdog = Watchdog(context, membership, tracker, self.overdue)
-        self._slow_leader = SlowLeader(context, membership, tracker)
+        self._slow_path = SlowPath(context, membership)
         self._cause = f"some hosts were to train only until step {tracker.plan.until}"
         self._verdict: Verdict | None = None
         self._own_troubles: dict[str, m.Trouble] = {}
@@ -152,6 +151,9 @@ class FleetMonitor:
         tracker.advance()
         if self.running:
             self._send_tables()
+
+    def needs_a_faster_leader(self) -> bool:
+        return self._slow_path.should_step_down(self.running and self._context.waits_for_log)
 
     def verdict(self, state: RunState) -> Verdict:
         """Once all have answered: what is to happen next."""
@@ -247,9 +249,6 @@ class FleetMonitor:
         if (is_laggard or changes.needs_another_leader()) and not self.steps_down:
             changes.tell_the_left_out([context.name])
             self.steps_down = changes.last_loss or f"the leader {context.name} was left out"
-        if self._slow_leader.should_step_down() and not self.steps_down:
-            self.steps_down = f"the leader {context.name} held up the job with slow commits"
-            context.left_out_until = context.now + FIRST_TERM * context.timeout
         others = changes.take_in_joiners(state)
         if (me := self._membership.members.get(context.name)) and me.pong.leaving:
             self._step_down_if_due(me, state)
