@@ -58,6 +58,24 @@ def test_it_names_a_damaged_entry_and_takes_it_once_it_is_sound(prepare, run, tm
     assert samebits.backup(run, copy).ok and samebits.verify(copy).ok
 
 
+@pytest.mark.parametrize("file", ["checkpoint", "entry"])
+def test_damage_in_the_run_leaves_the_earlier_backup_as_it_was(prepare, run, tmp_path, file):
+    prepare(run, 2)
+    head = samebits.backup(run, copy := tmp_path / "copy").head
+    prepare(run, 8)
+    if file == "checkpoint":
+        spoil(run, 8)
+        failed = samebits.backup(run, copy)
+        assert (failed.head, failed.checkpoints, failed.lacking) == (head, (2,), (8,))
+    else:
+        flip(run / entry_name(state_of(copy).entries + 1), 100)
+        with pytest.raises(Damaged, match="stays as it was"):
+            samebits.backup(run, copy)
+    assert samebits.verify(copy).ok and samebits.verify(copy).head == head
+    for place in tmp_path / "new", run:
+        assert samebits.restore(copy, place).step == 2
+
+
 def test_the_command_fails_unless_the_copy_is_whole(prepare, run, tmp_path):
     prepare(run, 4)
     spoil(run, 4)

@@ -41,7 +41,7 @@ from samebits.store.log.entries import RunState
 from samebits.store.log.heartbeat import last_beat
 from samebits.store.log.lease import renewed_lease
 from samebits.store.log.parts import Checkpoint
-from samebits.store.log.records import Flaw, entry_name, has_entry, last_index
+from samebits.store.log.records import Flaw, entry_name, has_entry, head_of, last_index
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import open_settled, with_lasting_head
 from samebits.store.log.survey import last_good_state, survey
@@ -116,8 +116,14 @@ def _back_up(source: Store, target: Store) -> Backup:
     _delete_leftovers(source, target)
     log, intents, lacking, problems = _copy_checkpoints(source, target)
     problems += copy_notes(source, log.state, target)
+    earlier = state_of(target)
+    if earlier.latest not in (None, log.state.latest) and log.state.latest in lacking:
+        # With the new entries, the copy could be neither restored nor resumed as it is.
+        kept = {each.step for each in earlier.checkpoints}
+        return _outcome(head_of(target, earlier) or "", kept, lacking, problems)
     mark_as_backup(target, log.state.entries)
-    copy_entries(source, target, log.state, sound_notes(source, but=target) | intents)
+    notes = sound_notes(source, but=target) | intents
+    copy_entries(source, target, log.state, notes, or_none=bool(earlier.latest))
     if not has_entry(target, log.state.entries - 1, log.head):
         raise Unavailable(f"Something else is writing to {target.url}. Stop it, and try again.")
     restore_enclosed(target, log.state)
@@ -137,14 +143,18 @@ def _back_up(source: Store, target: Store) -> Backup:
         target.each(target.delete, [f"{name}/{VOIDED}" for name in marked])
         if log.state.latest not in lacking:
             collect_garbage(target, log.state, is_backup=True, held=_held_folders(source, target))
-    problems = list(dict.fromkeys(problems))
-    for problem in problems:
-        warnings.warn(f"A file is not sound, so the backup lacks it. {problem}", stacklevel=3)
     if not (lacking or problems):
         _require_amendments_steps(source, target, log.state)
     steps = {each.step for each in log.state.checkpoints if each not in lacking}
+    return _outcome(log.head, steps, lacking, problems)
+
+
+def _outcome(head: str, steps: set[int], lacking: set[Checkpoint], problems: list[str]) -> Backup:
+    problems = list(dict.fromkeys(problems))
+    for problem in problems:
+        warnings.warn(f"A file is not sound, so the backup lacks it. {problem}", stacklevel=4)
     missed = sorted(each.step for each in lacking)
-    return Backup(log.head, tuple(sorted(steps)), tuple(missed), tuple(problems))
+    return Backup(head, tuple(sorted(steps)), tuple(missed), tuple(problems))
 
 
 def _require_own_copy(source: Store, target: Store) -> None:

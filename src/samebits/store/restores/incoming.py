@@ -80,16 +80,25 @@ def _check_entry(index: int, store: Store, data: bytes | None) -> None:
     parse(store, index, data)
 
 
-def copy_entries(source: Store, target: Store, state: RunState, notes: dict[str, bytes]) -> None:
+def copy_entries(
+    source: Store, target: Store, state: RunState, notes: dict[str, bytes], or_none: bool = False
+) -> None:
     """Copies the entries up to the source's `state` that the target lacks, if they are intact.
 
+    With `or_none`, it raises `Damaged` and adds no entry unless all are.
     The files in `notes` stand in for some of those entries, so they are committed with them.
     """
 
     def read(index: int) -> tuple[int, bytes] | None:
-        with suppress(Damaged):
+        try:
             return index, read_checked(source, entry_name(index), partial(_check_entry, index))
-        return None
+        except Damaged as error:
+            if not or_none:
+                return None
+            raise Damaged(
+                f"{error} So the backup stays as it was. Put that entry back, or run `samebits "
+                "recover` on the run. Then back up again."
+            ) from None
 
     target.delete(INCOMING)
     after, parts = last_index(target), []
