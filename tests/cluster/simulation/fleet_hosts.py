@@ -51,6 +51,8 @@ def hashes_of(shard, step, blocks, open_steps):
 class FleetRanks(Ranks):
     """Fails as other ranks do. It is also the `world` of its `ToyHost`."""
 
+    inquiry_seconds = 0.0  # until a third host has settled a difference
+
     def __init__(self, host, plan, index, orders):
         super().__init__(host, plan, index, orders)
         self.shards, self.passes, self.acquisitions = toy_shards(), [], self.world.acquisitions
@@ -159,7 +161,15 @@ class FleetRanks(Ranks):
             results = [Result(host, host, 0, str(n > 0), host) for n, host in enumerate(hosts)]
             difference = Difference(self.step, Kind("forward", "a kernel"), *results)
             self.differs = True
-            self.host.deliver(m.Differed(self.plan.generation, members, difference))
+            self._settle(m.Differed(self.plan.generation, members, difference))
+
+    def _settle(self, found):
+        if not self.inquiry_seconds:
+            self.host.deliver(found)
+            return
+        first = replace(found.difference, third=None)
+        self.host.deliver(replace(found, difference=first, unsettled=True))
+        self.later(self.inquiry_seconds, self.host.deliver, found)
 
     def _report(self):
         checked = m.Checked(confirmed=self.confirmed, differs=self.differs)

@@ -14,6 +14,8 @@ from samebits.store.log.entries import Readmitted, Redone, Unproven
 from samebits.store.log.run_log import RunLog
 from samebits.trust.unproven import unproven_gaps
 from tests.cluster.protocol.fleet.scenes import go_on, state_of, training
+from tests.cluster.simulation import fleets
+from tests.cluster.simulation.fleet_hosts import FleetRanks
 from tests.cluster.simulation.scenes import TIMEOUT, members
 from tests.cluster.simulation.world import Host
 
@@ -209,3 +211,15 @@ def test_a_sender_whose_frames_fail_is_left_out_or_ends_the_job(min_hosts):
     else:
         assert world.promises.step > step + 10
     assert len(world.promises.generations) < 20
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("first", range(0, 100, 25))
+def test_the_promises_hold_among_faults_that_strike_in_long_inquiries(first, monkeypatch):
+    for seed in range(first, first + 25):
+        monkeypatch.setattr(FleetRanks, "inquiry_seconds", (0.3, 1.0, 4.0)[seed % 3])
+        try:
+            fleets.run("wrong", seed)
+        except Exception as error:
+            error.add_note(f"The seed is {seed}.")
+            raise
