@@ -29,7 +29,15 @@ def test_a_tied_embedding_has_a_term_for_each_of_its_uses():
     assert {len(shard.uses) for shard in shards_of(spec_of(tied=False))} == {1}
 
 
-def test_a_layer_of_experts_is_cut_between_its_matrices():
+def test_small_matrices_share_a_shard():
+    spec = spec_of(dim=128, heads=8, kv_heads=8, experts=ExpertsConfig(48, choices=2, ffn=128))
+    experts = [shard for shard in shards_of(spec) if shard.info.name in spec.graph.expert_weights]
+    assert sorted(shard.size // 128**2 for shard in experts) == [32, 48, 64]
+    assert all(shard.rows.start % 128 == 0 for shard in experts)
+
+
+def test_a_layer_of_larger_experts_is_cut_between_its_matrices(monkeypatch):
+    monkeypatch.setattr(state_shards, "MOST_SHARED", 128**2)
     spec = spec_of(dim=128, heads=8, kv_heads=8, experts=ExpertsConfig(16, choices=2, ffn=128))
     experts = [shard for shard in shards_of(spec) if shard.info.name in spec.graph.expert_weights]
     assert len(experts) == 3 * 16

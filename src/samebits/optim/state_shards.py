@@ -11,6 +11,7 @@ from samebits.optim.optimizer import Floats
 from samebits.spec import Spec
 
 MOST_BLOCKS = 256  # in a shard that Muon doesn't update: about 4M values
+MOST_SHARED = 1 << 20  # values in a shard of several matrices. Each shard is a file in every step.
 
 
 class StateShard(NamedTuple):
@@ -59,7 +60,7 @@ def shards_of(spec: Spec) -> list[StateShard]:
 
 def _cut(spec: Spec, info: ParameterInfo, blocks: BlockRun) -> Iterator[BlockRun]:
     if optimizer.is_muon(spec, info):
-        firsts = _between_matrices(spec, info, blocks)
+        firsts = _grouped(info, blocks, _between_matrices(spec, info, blocks))
     else:
         firsts = list(range(0, len(blocks), MOST_BLOCKS))
     for first, stop in zip(firsts, [*firsts[1:], len(blocks)], strict=True):
@@ -71,3 +72,12 @@ def _between_matrices(spec: Spec, info: ParameterInfo, blocks: BlockRun) -> list
     starts = [matrix.start for matrix in matrices.matrices_of(spec.graph, info)]
     places = map(blocks.place_of, starts)
     return [at for at, start in zip(places, starts, strict=True) if blocks[at].start == start]
+
+
+def _grouped(info: ParameterInfo, blocks: BlockRun, firsts: list[int]) -> list[int]:
+    """Those of the `firsts` that begin a shard, if each takes as many matrices as fit."""
+    most_rows, kept = MOST_SHARED // info.shape[1], firsts[:1]
+    for first, stop in zip(firsts[1:], [*firsts[2:], len(blocks)], strict=False):
+        if blocks[stop - 1].stop - blocks[kept[-1]].start > most_rows:
+            kept.append(first)
+    return kept

@@ -1,12 +1,14 @@
 """The leader's table keeps its invariants, and a change of hosts costs only what it must."""
 
 from collections import Counter
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
 
 from samebits.errors import Diverged
 from samebits.fleet import messages as m
+from samebits.fleet.table import table
 from samebits.fleet.table.owners import UNEVEN
 from samebits.fleet.table.paces import Paces
 from samebits.fleet.table.steps import UnvouchedState
@@ -345,3 +347,17 @@ def test_an_owner_that_is_a_little_faster_than_usual_is_no_likelier_heir(monkeyp
 
     usual = heirs([])
     assert all(heirs([name]) == usual for name in set(usual))
+
+
+def test_a_leader_with_thousands_of_shards_rests_between_its_looks(monkeypatch):
+    looks, place_shards = [], table.FleetTable._place_shards
+    world = running()
+    monkeypatch.setattr(table, "SHARDS_WITHOUT_REST", len(world.shards) - 5000)
+
+    def noting(self):
+        looks.append(world.now)
+        place_shards(self)
+
+    monkeypatch.setattr(table.FleetTable, "_place_shards", noting)
+    world.run_to(7)
+    assert min(later - earlier for earlier, later in pairwise(looks)) > 0.499

@@ -31,6 +31,8 @@ ROLL_CALL = 0.2  # of its patience, for which a new leader waits to hear every h
 # Of an update's time. With fewer passes left for each host, they pause for it. That ends it sooner,
 # but leaves cores idle. See journal/calm-step.md.
 ENOUGH_PASSES = 0.5
+# A look takes about a fifth of this for each shard. A leader that never rests reads no heartbeat.
+REST_A_SHARD, SHARDS_WITHOUT_REST = 1e-4, 500
 
 
 class WholeStep(NamedTuple):
@@ -90,6 +92,7 @@ class FleetTable:
         self.owing: set[str] = set()  # the hosts that have work to do on a shard
         self._step_began = now
         self._wanted_step = 0
+        self._rests_until = now
 
     @property
     def step(self) -> int:
@@ -134,6 +137,8 @@ class FleetTable:
             view = self._hosts.get(host.member.name) or HostView(host, self._next_serial(), now)
             view.host = host
             views[view.name] = view
+        if views.keys() != self._hosts.keys():
+            self._rests_until = now
         self._hosts = views
 
     def give_back(self, name: str) -> None:
@@ -167,6 +172,9 @@ class FleetTable:
 
     def advance(self, now: float) -> None:
         """Takes time for each shard and leaf, so call it on a timer and not for each report."""
+        if now < self._rests_until:
+            return
+        self._rests_until = now + REST_A_SHARD * (len(self._shards) - SHARDS_WITHOUT_REST)
         if self._roll_call_until is not None:
             has_all = all(host.has_reported for host in self._hosts.values())
             if not has_all and now < self._roll_call_until:
