@@ -11,9 +11,11 @@ from samebits.cluster.protocol.admission import PROOF_SECONDS
 from samebits.cluster.protocol.follower import Follower
 from samebits.cluster.protocol.plans import GenerationPlan
 from samebits.cluster.protocol.terms import PROTOCOL, with_given
-from samebits.config import Settings
+from samebits.config import Checkpoints, Settings
 from samebits.errors import Damaged, Refused, Unavailable
+from samebits.history.rewind import rewind
 from samebits.store.log.run_log import RunLog
+from tests.cluster.simulation.commands import command
 from tests.cluster.simulation.disk import Disk
 from tests.cluster.simulation.scenes import (
     ENDLESS,
@@ -231,3 +233,34 @@ def test_a_file_that_a_layout_needs_is_called_damaged_only_if_the_log_is_whole(s
     [(kind, text)] = errors([leader])
     assert kind is (Unavailable if is_restored else Damaged)
     assert ("restored, deleted" if is_restored else "spec is missing") in text
+
+
+@pytest.mark.parametrize("others_call", [True, False])
+def test_a_host_that_has_missed_a_restart_is_refused_though_it_gets_the_lease(others_call):
+    world = World(0, ENDLESS)
+    stale, other = world.launch(2, joining=True, **giving(checkpoint__keep=2))
+    world.run(5)
+    stale.pause(3 * TIMEOUT)
+    wakes_at = stale.asleep_until
+    other.kill()
+    hosts = world.launch(3, joining=True, **giving(checkpoint__keep=8))
+    assert world.run(2 * TIMEOUT, lambda: last_hosts(world) == names(hosts))
+    world.run(wakes_at - world.now - 0.1)
+    (lost := world.leader).kill()
+    hosts.remove(lost)
+    for host in hosts:
+        host.pause(3 if others_call else 2 * TIMEOUT)
+    assert "checkpoint.keep: 8 against 2" in refusal_of(world, stale)
+    assert world.run(4 * TIMEOUT, lambda: last_hosts(world) == names(hosts))
+    assert all(stale.name not in names(each.hosts) for each in world.promises.generations[1:])
+
+
+def test_a_newcomer_that_leads_after_a_rewind_adds_no_setting():
+    world = training(3, checkpoint=Checkpoints(every=2))
+    hosts = list(world.hosts)
+    command(world, rewind, world.promises.kept[-1].step)
+    world.leader.kill()
+    for host in hosts:
+        host.pause(0.5)
+    newcomer = Host(world, joining=True, **giving(checkpoint__keep=8))
+    assert "checkpoint.keep" in refusal_of(world, newcomer)

@@ -17,6 +17,7 @@ from samebits.cluster.protocol.terms import (
     refusal,
     unamended_values,
 )
+from samebits.compat.old_settings import predates_settings
 from samebits.errors import Refused, Unavailable
 from samebits.store.checkpoints.retention import retention_of
 from samebits.store.log.entries import RunState
@@ -29,7 +30,7 @@ class Admission:
     """A caller gets no ping, and so is no member, until the leader has found a file that it wrote.
 
     The hosts of the log's open generation have proved that already. They are the incumbents: their
-    terms are the job's, even against a newcomer that happens to hold the lease.
+    terms are the job's, even against a newcomer or a host of an earlier job that holds the lease.
 
     The right to write can be taken away. So members prove it again now and then, as they train.
     """
@@ -60,9 +61,10 @@ class Admission:
 
     def on_log(self, state: RunState) -> None:
         self._state = state
-        hosts = state.current.hosts if state.current and state.under_way else ()
+        hosts = state.current.hosts if state.current and not state.ended else ()
         self._incumbents = {host.name for host in hosts}
-        self._proved |= self._incumbents
+        if state.under_way:
+            self._proved |= self._incumbents
         early, self._early = self._early, {}
         for name, (address, hello) in early.items():
             self.on_hello(name, address, hello)
@@ -106,23 +108,36 @@ class Admission:
 
     def review(self, amended: Collection[str]) -> None:
         """Refuse each member whose terms don't fit those of a job that is under way."""
-        context, members = self._context, self._membership.members
+        members = self._membership.members
         self._renew_proofs()
         # A host with another spec is refused for that, which says more.
         names = sorted(n for n in self._unreviewed if n in members and not members[n].pong.spec)
-        if not names or not (incumbent := self._incumbent()):
-            return
-        job, kept = self._terms_of(incumbent), retention_of(self._state or RunState())
+        state = self._state or RunState()
+        if names and (incumbent := self._incumbent()):
+            self._unreviewed.difference_update(names)
+            for name in names:
+                if name != incumbent:
+                    self._require_terms(name, incumbent, self._terms_of(incumbent), amended)
+        elif (last := state.current) and not predates_settings(last):
+            # A host that has missed a restart must not bring back the settings from before it.
+            named = {host.name for host in last.hosts}
+            for name in names:
+                if 0 < members[name].pong.first_generation <= last.number and name not in named:
+                    logged = replace(self._terms[name], given=last.settings)
+                    self._require_terms(name, last.leader, logged, amended)
+
+    def _require_terms(
+        self, name: str, incumbent: str, job: m.Terms, amended: Collection[str]
+    ) -> None:
+        kept = retention_of(self._state or RunState())
         recorded = {"checkpoint.keep": kept.keep, "checkpoint.keep_every": kept.keep_every}
         job = replace(job, given=recorded | job.given)
-        for name in names:
-            self._unreviewed.remove(name)
-            if name != incumbent and (lines := [*conflicts(job, self._terms[name], True, amended)]):
-                failure = _refused(refusal(incumbent, name, lines))
-                if name == context.name:
-                    self.own_refusal = failure
-                else:
-                    self._membership.dismiss(name, failure)
+        if lines := [*conflicts(job, self._terms[name], True, amended)]:
+            failure = _refused(refusal(incumbent, name, lines))
+            if name == self._context.name:
+                self.own_refusal = failure
+            else:
+                self._membership.dismiss(name, failure)
 
     def _renew_proofs(self) -> None:
         context, members = self._context, self._membership.members
@@ -227,8 +242,10 @@ class Admission:
         return self._context.terms if name == self._context.name else self._terms[name]
 
     def _incumbent(self) -> str | None:
-        if self._context.generation:
-            return self._context.name
+        context = self._context
+        has_begun = self._state and context.generation > self._state.generation
+        if has_begun or (context.generation and context.name in self._incumbents):
+            return context.name
         members = self._membership.members
         return min(
             (n for n in self._incumbents if n in members and members[n].pong.veteran), default=None

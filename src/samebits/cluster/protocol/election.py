@@ -220,7 +220,7 @@ class Election:
         if not vacant and context.now < lapses_at:
             self._look_at = min(self._look_at, lapses_at)
             self._follow(lease)
-        elif context.now < self._hold_until:
+        elif context.now < self._hold_until and not self._follower.leaving:
             return
         elif context.now < min(context.left_out_until, lapses_at + context.timeout):
             return  # A host in quarantine leads only if no other will.

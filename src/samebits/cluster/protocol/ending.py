@@ -49,7 +49,7 @@ class Ending:
             self.leave(going, hands_over=True)
         elif mine.reason == "finished":
             self._close(log.Ended(self._log.state.generation, "finished"), going)
-        else:
+        elif not self._awaits_the_absent():
             self._close(log.Ended(self._log.state.generation, "stopped"), going)
         return mine is not None
 
@@ -76,6 +76,12 @@ class Ending:
         if not waiting or self._context.now > self._leave_at:
             self._resign()
 
+    def _awaits_the_absent(self) -> bool:
+        """The last generation's other hosts soon call, or are found to have gone."""
+        membership, context = self._membership, self._context
+        is_early = context.now < membership.last_arrival + context.late
+        return bool(membership.absent) and is_early and self._log.state.live
+
     def _waits_for_collection(self) -> bool:
         """Nobody may come after this leader to delete what it leaves. A signal ends the wait."""
         context = self._context
@@ -88,7 +94,8 @@ class Ending:
         """End the job on every host. The log goes first, so a replaced leader ends nothing."""
         state = self._log.state
         ours = state.current is not None and state.current.leader == self._context.name
-        if state.live and entry.outcome == "finished":  # An amendment may yet lengthen the run.
+        is_last = entry.outcome == "stopped" and not (ours or self._membership.absent)
+        if state.live and (entry.outcome == "finished" or is_last):  # A command may change that.
             self._log.propose(entry, lambda: self.leave(going), afresh=self._go_on)
         elif state.live and ours:
             self._log.append(entry, lambda: self.leave(going))

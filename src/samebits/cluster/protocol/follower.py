@@ -208,6 +208,9 @@ class Follower:
         is_alone = not self.fleet and self.silence > context.timeout + 2 * context.beat
         if is_alone:
             self.halt()
+        # Unless it may be the job's last host, which is to lead for a moment and log the stop.
+        is_early = context.now < self._left_at + max(context.late, context.timeout / 3)
+        is_alone = is_alone and not (context.generation and is_early)
         if self.leaving and (is_alone or self._has_waited_out_its_notice()):
             context.finish(m.Outcome(self.step, self.saved, "stopped"))
         if self._has_ranks and context.now > self._probe_at and not context.asking("lease"):
