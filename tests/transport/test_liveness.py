@@ -94,3 +94,15 @@ def test_a_links_own_time_out_is_endless_and_does_not_overflow(pair):
 
     wait_for(lambda: time_out() > day, "the link to take over its time-out")
     assert time_out() + day < 2**31
+
+
+@pytest.mark.slow
+def test_a_link_says_while_it_has_to_resend(pair):
+    _, mesh, sock = pair
+    notes = []
+    mesh.note_resends = lambda *note: notes.append(note)
+    lose_packets(sock)
+    mesh.send(1, 1, "x", [b"small"])
+    wait_for(lambda: (1, True) in notes, "a resend")
+    sock.setsockopt(socket.SOL_SOCKET, _DETACH_FILTER, 0)
+    wait_for(lambda: notes[-1] == (1, False), "its end")

@@ -46,7 +46,7 @@ class Liveness:
 
     While the socket is silent, a probe is kept connected to the peer's listener. Its kernel answers
     that whatever the process is doing. All of this runs in the loop's thread.
-    While the link keeps losing a packet, each look tells `resending` so, and then that it is over.
+    While TCP waits to resend a packet, each look tells `resending` so, and then that it is over.
     """
 
     def __init__(
@@ -75,7 +75,7 @@ class Liveness:
             self._end_probe()
             return
         self._loop.later(self._period, self._look)
-        was_resending, self._is_resending = self._is_resending, _resends(self._sock) > 1
+        was_resending, self._is_resending = self._is_resending, _resends(self._sock) > 0
         if was_resending or self._is_resending:
             self._resending(self._is_resending)
         if self._answers(self._sock):

@@ -1,6 +1,7 @@
 """A transfer that gets on is a move for the watchdog, and a store's small talk is none."""
 
 import socket
+from contextlib import suppress
 from types import SimpleNamespace
 
 import pytest
@@ -52,3 +53,19 @@ def test_an_uploads_clock_stands_still_while_its_host_sends():
         assert after_ticks(Traffic(True, False)) == (TICK, 1)
         assert after_ticks(Traffic(False, False)) == (11 * TICK, 1)
         assert after_ticks(Traffic(False, True)) == (21 * TICK, 2)
+
+
+def test_a_link_that_recovers_hides_no_other_that_loses_packets():
+    counters, named = ActivityCounters(1), []
+    for rank, is_resending in (3, True), (0, True), (3, False), (0, False):
+        counters.note_resends(rank, is_resending)
+        named.append(counters.sample().resends_to)
+    assert named == [3, 0, 0, None]
+
+
+def test_a_fleets_upload_is_timed_until_it_ends_in_either_way():
+    counters = ActivityCounters(1)
+    with suppress(OSError), counters.one_upload(is_increment=True):
+        assert counters.sample().upload_wait == TICK
+        raise OSError
+    assert counters.sample().upload_wait == 0

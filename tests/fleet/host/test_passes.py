@@ -149,6 +149,26 @@ def test_a_leaf_that_outlasts_its_step_by_a_watchdog_is_an_error():
         scene.passes.require_progress()
 
 
+@pytest.mark.parametrize("excuse", ["it gets on", "its host is paused"])
+def test_one_with_an_excuse_is_not(excuse):
+    def look(seconds, moving=()):
+        scene.loop.run(seconds)
+        scene.passes.note_moves(moving)
+        scene.passes.require_progress()
+
+    scene = Scene()
+    scene.claim((OLDER, 3))
+    scene.claim(steps=(LATER,))
+    if excuse == "it gets on":
+        for _ in range(200):
+            look(1, {OLDER})
+    else:
+        look(2 * WATCHDOG)
+    with pytest.raises(Unavailable, match="still hangs"):
+        for _ in range(101):
+            look(1)
+
+
 def test_a_parcels_leaves_run_in_turn_and_count_together():
     scene, orders = Scene(), []
     scene.claim((OLDER, 4, 3))

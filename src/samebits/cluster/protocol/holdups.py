@@ -9,6 +9,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.tracker import Tracker
 from samebits.fleet.table.debts import WORTH_A_LOSS, Debts
 
+CUT = 1.5  # time-outs, by when a link that passes nothing has been given up
 BAD_LINK = "kept losing touch with most other hosts"
 LOSSY = "held up the job with a link that loses packets"
 
@@ -38,9 +39,8 @@ def leave_out(
 class LossyLinks:
     """For lockstep, where every rank waits while TCP sends one frame again and again."""
 
-    def __init__(self, context: Context, tracker: Tracker) -> None:
-        self._context, self._tracker = context, tracker
-        self._debts = Debts()
+    def __init__(self, context: Context, tracker: Tracker, debts: Debts) -> None:
+        self._context, self._tracker, self._debts = context, tracker, debts
         self._ips = {host.name: host.address.rpartition(":")[0] for host in tracker.plan.hosts}
 
     def find(self) -> list[str]:
@@ -52,9 +52,10 @@ class LossyLinks:
                 if self._ips[name] != self._ips[peer]:
                     ends |= {name, peer}
         self._debts.charge(ends, context.now)
-        if not self._debts.over(WORTH_A_LOSS + context.timeout):  # A cut is found before that.
+        if not ends.intersection(self._debts.over(max(WORTH_A_LOSS, CUT * context.timeout))):
             return []
         debts = {name: self._debts.of.get(name, 0.0) for name in tracker.workers}
         worst = max(debts, key=lambda name: (debts[name], name != context.name))
         owed = debts.pop(worst)
-        return [worst] if len(debts) == 1 or owed > 2 * median_low(debts.values()) else []
+        is_the_cause = len(debts) == 1 or owed > 2 * median_low(debts.values())
+        return [worst] if worst in ends and is_the_cause else []

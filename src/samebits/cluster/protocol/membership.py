@@ -9,6 +9,7 @@ from samebits.cluster.protocol.context import USABLE_NOTICE, Context
 from samebits.cluster.protocol.plans import HALT, Orders
 from samebits.cluster.protocol.silence_limit import SilenceLimit
 from samebits.cluster.protocol.stalls import WINDOW, Stalls
+from samebits.fleet.table.debts import Debts
 
 FAULTS_IN_A_ROW = 3  # of new hosts on a shared machine, before the next is taken for the last
 HOSTS_REMEMBERED = 512  # that have gone. One that comes back after more have is a newcomer.
@@ -43,6 +44,7 @@ class Membership:
         self.losses: dict[str, str] = {}
         self.silence_limit = SilenceLimit(context)
         self.stalls = Stalls(context)
+        self.link_debts = Debts()  # A bad link also ends generations, so they outlast those.
         self._done_without: set[str] = set()  # of the absent
         self.silent_since: dict[str, float] = {}  # of the hosts that were given up for that
         self._departed: dict[str, int] = {}  # the last ping that each can have, the earliest first

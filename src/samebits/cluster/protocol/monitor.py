@@ -54,7 +54,8 @@ class GenerationMonitor:
         self._troubled_at: float | None = None
         self.overdue = Overdue(context, membership, tracker)
         self._watchdog = Watchdog(context, membership, tracker, self.overdue)
-        self._uploaders, self._links = Debts(), LossyLinks(context, tracker)
+        self._uploaders = Debts()
+        self._links = LossyLinks(context, tracker, membership.link_debts)
         self._slow_path = SlowPath(context, membership)
         self._out_of_touch: list[str] = []
         self._stuck: list[str] = []

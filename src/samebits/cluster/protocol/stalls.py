@@ -77,8 +77,9 @@ class Stalls:
         return len(bad) > 1 and 2 * len(bad) > len(others)
 
     def _has_a_bad_link(self, name: str) -> bool:
-        ours, theirs = self._of_member[name], self._of_leader[name]
-        return bool(self._recent(ours) and self._recent(theirs)) or self._over(ours)
+        ours, theirs = (len(self._recent(x[name])) for x in (self._of_member, self._of_leader))
+        is_mutual = ours > 0 and theirs > 0 and ours + theirs >= SILENCES
+        return is_mutual or self._over(self._of_member[name])
 
     def _over(self, silences: Spans) -> bool:
         recent = self._recent(silences)

@@ -27,6 +27,7 @@ from samebits.system.spool import Bytes
 LEAD_SECONDS = 0.4  # before a parcel should end, when the next is asked for
 # Of a leaf's values. So many wait for a check, and a commit may wait for the last to arrive.
 CHECKED_AFTER = 0.4
+LONGEST_LOOK = 1.0  # seconds between two, unless the host was paused
 PROGRESS_STEPS = 20  # of a leaf's frames, each of which is news for the leader
 
 
@@ -79,7 +80,7 @@ class Passes:
         self._waiting: list[_Pass] = []
         self._running: set[_Pass] = set()
         self._leaf_seconds: dict[bool, float] = {}  # of the last leaf, by `is_held_out`
-        self.moves = 0
+        self.moves, self._looked_at = 0, clock()
 
     def follow(
         self,
@@ -127,11 +128,17 @@ class Passes:
         )
 
     def note_moves(self, moving: Collection[TryId]) -> None:
-        """A pass that gives no frame for long may yet be getting on."""
+        """A pass that gives no frame for long may yet be getting on. Call it on a timer.
+
+        Time in which this host was paused counts for nothing.
+        """
+        now, before = self._clock(), self._looked_at
+        self._looked_at, paused = now, max(now - before - LONGEST_LOOK, 0.0)
         self.moves += bool(moving)
         for each in self._running:
-            if each.closed_at is not None and each.parcel.id in moving:
-                each.closed_at = self._clock()
+            if each.closed_at is not None:
+                has_moved = each.parcel.id in moving
+                each.closed_at = now if has_moved else min(each.closed_at + paused, now)
 
     def require_progress(self) -> None:
         """Other hosts take over a leaf that hangs, so none of them would ever notice."""

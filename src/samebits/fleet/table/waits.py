@@ -17,7 +17,8 @@ from samebits.fleet.table.status import Work
 FAR_SLOWER = 4  # times the usual host's seconds
 HIDDEN = 0.25  # of a step's passes, by which a host may be later still
 LINK_PASSES = 2  # A link works beside the passes, and may take so many times as long as they do.
-STORE_WATCHDOGS = 3  # for which most hosts may stand still together
+# Watchdogs, for which most hosts may stand still together. By then the leader has blamed the store.
+STORE_WATCHDOGS = 4
 
 STUCK = "didn't get on with its shards"
 SLOW_LINK = "was far slower than others to send or receive gradients"
