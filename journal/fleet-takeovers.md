@@ -13,6 +13,8 @@ On the real fleet a new leader gave out no leaf until its generation was logged,
 With an append of 7 s, each simulated host now begins a leaf within 2 s of the election, and no leaf is computed twice. Before, none began until the entry was logged.
 Still before the first leaf: the lease, the read of the log, one listing, and up to 2 s for absent hosts. Rebuilds and commits still wait for the entry, and nothing was done about the store's load.
 
+That second dispatcher was deleted later, on a design review's advice. It gave out leaves under a dead leader's serial, to save about 5 s of passes at an election, beside leaves of minutes. No leaf is given out again until the entry is logged.
+
 A host that misses the takeover gets back each shard whose heir has no state yet. It needs no transfer, as it has seen no table that took them away. To wait longer for it would have slowed every loss of several hosts.
 
 ## A machine that adds wrongly

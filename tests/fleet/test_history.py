@@ -10,7 +10,7 @@ from samebits.store import open_store
 from samebits.store.log.run_log import RunLog
 from samebits.system import local_disk
 from tests.cluster.real import ROOT
-from tests.fleet.real import signal_all
+from tests.fleet.real import processes_of, signal_all
 from tests.processes import descendants
 from tests.promises import local_files
 from tests.reference.short_memory import needs_a_disk
@@ -82,6 +82,18 @@ def test_an_amendment_reaches_a_running_fleet(run):
     signal_all(signal.SIGKILL, *run.launchers)
     assert run.fleets == [1, 2]
     is_sound(run)
+
+
+def test_an_amendment_of_min_hosts_ends_no_process(run):
+    hosts = run.hosts(2, "--min-hosts=2")
+    run.works_on(hosts)
+    before = processes_of(*hosts)
+    samebits.amend(run.url, overrides=["cluster.min_hosts=1"])
+    run.wait(lambda: len(run.fleets) > 1, "the amended generation")
+    run.takes_steps()
+    assert processes_of(*hosts) == before and set(run.fleets) == {1}
+    run.works_on([*hosts, run.join(1)])
+    run.stop()
 
 
 def test_hosts_name_the_amendment_that_keeps_them_in_lockstep(run):

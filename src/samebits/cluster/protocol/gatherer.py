@@ -13,7 +13,6 @@ from samebits.cluster.protocol.admission import Admission
 from samebits.cluster.protocol.context import Context, Setup
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy
-from samebits.cluster.protocol.fleet.early_leaves import EarlyLeaves
 from samebits.cluster.protocol.fleet.takeover import survivors
 from samebits.cluster.protocol.handover import with_donors
 from samebits.cluster.protocol.log_writer import LogWriter
@@ -72,7 +71,6 @@ class Gatherer:
         self.yielded = False
         self.donors: set[str] = set()  # leavers that are to hand over their state
         self.fleet = 0  # whose processes go on meanwhile, in case the next generation can use them
-        self.early_leaves = EarlyLeaves(context, membership)
         self.waiting_for = ""  # why the hosts that are here can't train
         self.last_generation = 0  # that any folder had when this leader began
         self._miscomputed: set[str] = set()  # hostnames, until a generation has logged that
@@ -90,7 +88,6 @@ class Gatherer:
     def on_begun(self) -> None:
         self.yielded, self.waiting_for = False, ""
         self.donors, self.fleet = set(), 0
-        self.early_leaves = EarlyLeaves(self._context, self._membership)
 
     def gather(self) -> None:
         """Start a generation, unless there is a reason to leave, to wait or to give way."""
@@ -233,7 +230,7 @@ class Gatherer:
     def _take_over(self, pongs: list[m.Pong]) -> None:
         """Other hosts then join as they would at any time. With no survivors, all begin afresh."""
         planner, last = self._setup.fleet_planner, self._log.state.current
-        if pongs and planner and last:
+        if pongs and planner and last and self._setup.settings.checkpoint.saves_sums:
             place = partial(take_over, planner, last, [pong.host for pong in pongs])
             self._log.ask(requests.ChooseLayout(place), partial(self._start, pongs, True, None))
         else:
@@ -330,8 +327,6 @@ class Gatherer:
             else:
                 self._ending.fail(placed)
             return
-        if placed.fleet and not placed.fleet.shapes:
-            self.early_leaves.spec = placed.fleet.spec
         if state.start is None:
             self._log.start_run(partial(self._start, pongs, resizing, recheck, placed))
             return

@@ -140,8 +140,6 @@ class Leader:
                 self.membership.remove(name, "left")
             case Report() as report if isinstance(self._monitor, FleetMonitor):
                 self._monitor.on_report(name, report)
-            case Report() as report if self._gatherer.fleet and name in self.membership.members:
-                self._gatherer.early_leaves.on_report(name, report)
             case part if isinstance(part, m.Progress):
                 if isinstance(self._monitor, GenerationMonitor):
                     self._monitor.on_report(name, part)
@@ -232,8 +230,6 @@ class Leader:
             return
         if committer:
             committer.advance()
-        elif self._gatherer.fleet and not self._policy.has_failed_at(self._log.state.step):
-            self._gatherer.early_leaves.give_out(self._gatherer.survivors(), self._log.state)
         if monitor and monitor.needs_a_faster_leader():
             self._step_down_for_slow_commits()
             return

@@ -31,6 +31,7 @@ from samebits.store.log.entries import (
     Vouched,
     settled,
 )
+from samebits.store.log.fleets import is_ended_by_amendments
 from samebits.store.log.parts import Checkpoint, Illegal
 from samebits.trust.doubts import STEPS_TO_LIFT_DOUBT, Doubt
 from samebits.trust.faults import Fault
@@ -163,8 +164,7 @@ def _require_same_fleet(state: RunState, entry: Generation) -> None:
     if not (state.live and last and last.fleet == entry.fleet):
         raise Illegal(f"the fleet of generation {entry.fleet} is over")
     _require(entry.checkpoint == state.latest, "a fleet goes on from its last checkpoint")
-    is_amended = len(state.amendments_through(state.saved)) != state.followed
-    _require(not is_amended, "an amendment ends a fleet")
+    _require(not is_ended_by_amendments(state), "an amendment ends a fleet")
     dropped = {host.name for host in last.hosts} - {host.name for host in entry.hosts}
     _require(not dropped, f"hosts {sorted(dropped)} may have a part in the open steps")
 

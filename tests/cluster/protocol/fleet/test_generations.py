@@ -1,6 +1,7 @@
 """A fleet's saves, its stops, and all else that ends its generation."""
 
 from itertools import pairwise
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -12,9 +13,11 @@ from samebits.cluster.protocol.fleet import tracker
 from samebits.config import Checkpoints
 from samebits.errors import Damaged, Diverged, NonFinite, Refused, Unavailable
 from samebits.fleet.messages import Differed, Member
+from samebits.history.interject import interject
 from samebits.history.rewind import rewind
 from samebits.results.spot_checks import Difference, Kind, Result
 from samebits.store.checkpoints.chains import STEPS_A_FULL_SAVE
+from samebits.store.log import run_log
 from samebits.store.log.entries import Redone, Saved, SelfTestFailed, Steps
 from samebits.trust.unproven import unproven_steps
 from tests.cluster.protocol.fleet.scenes import (
@@ -28,7 +31,7 @@ from tests.cluster.protocol.fleet.scenes import (
 )
 from tests.cluster.simulation import fleet_hosts, schedules
 from tests.cluster.simulation.amendments import amend
-from tests.cluster.simulation.commands import command
+from tests.cluster.simulation.commands import Distant, command
 from tests.cluster.simulation.scenes import TIMEOUT, errors, members, names
 from tests.cluster.simulation.world import Host
 
@@ -210,6 +213,32 @@ def test_an_amendment_ends_every_process_at_a_full_save(ahead):
     assert fleets(world) == [1, 2] and restarted(world) == names(world.hosts)
     assert amendment.after in saves(world, True) and not world.promises.redone
     assert world.promises.generations[-1].cause == "the run was amended"
+
+
+@pytest.mark.parametrize(
+    ("settings", "halts", "is_kept"),
+    [
+        ({"cluster.min_hosts": 2, "checkpoint.keep": 5}, False, True),
+        ({"cluster.min_hosts": 2}, True, False),
+        ({"cluster.min_hosts": 2, "cluster.watchdog": 100.0}, False, False),
+        ({"checkpoint.sums": False}, False, False),
+    ],
+)
+def test_an_amendment_of_what_only_a_leader_reads_ends_no_process(settings, halts, is_kept):
+    def entry(log):
+        halted = {"halts": log.state.generation} if halts else {}
+        return replace(log.state.amendments[-1], after=None, settings=settings, **halted)
+
+    world = training()
+    amend(world)
+    go_on(world, 4)
+    store = Distant(world, 0.0).store
+    with patch.object(run_log, "open_store", lambda url: store):
+        interject(store, entry)
+    go_on(world, 4)
+    assert fleets(world) == [1, 2, 2 if is_kept else 3]
+    assert state_of(world).amendments[-1].after in saves(world, True)
+    assert world.leader.agent.settings.cluster.min_hosts == settings.get("cluster.min_hosts", 1)
 
 
 def test_a_new_leader_keeps_no_work_from_before_an_amendment():

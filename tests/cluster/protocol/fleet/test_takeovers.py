@@ -24,7 +24,7 @@ def with_leaves_of(world, seconds):
 
 
 @pytest.mark.parametrize("fault", [Host.kill, Host.destroy])
-def test_hosts_get_leaves_while_a_new_leaders_generation_is_being_logged(fault):
+def test_no_leaf_is_computed_twice_though_a_new_leaders_generation_is_slow_to_be_logged(fault):
     def slow_down(host, perform):
         def slowly(request):
             is_slow = isinstance(request, Append) and isinstance(request.entry, Generation)
@@ -38,11 +38,7 @@ def test_hosts_get_leaves_while_a_new_leaders_generation_is_being_logged(fault):
     for host in (others := members(world)):
         slow_down(host, host._perform)
     fault(world.leader)
-    assert world.run(10, lambda: any(host.agent.is_leader for host in others))
-    elected = world.now
-    assert world.run(20, lambda: len(fleets(world)) == 2)
-    for host in others:
-        assert any(elected < at < elected + 2 for at, *_ in host.ranks.passes)
+    assert world.run(30, lambda: len(fleets(world)) == 2)
     go_on(world, 3)
     leaves = [(id, leaf) for host in others for _, id, leaf, _ in host.ranks.passes]
     assert len(leaves) == len(set(leaves)), "no leaf is computed twice"

@@ -25,6 +25,7 @@ from samebits.fleet.messages import Report
 from samebits.fleet.table.steps import UnvouchedState
 from samebits.store.checkpoints.retention import is_owed_a_full_save
 from samebits.store.log.entries import RunState
+from samebits.store.log.fleets import is_ended_by_amendments
 from samebits.trust.self_tests import FailedTest
 
 NO_ROOM = "the hosts that stay lack the memory and disk for all shards"
@@ -280,8 +281,9 @@ class FleetMonitor:
         pongs = (self._membership.members[name].pong for name in self._changes.staying)
         steps = self._context.setup.steps_in(state)
         last = min(max((pong.until for pong in pongs), default=0), steps)
-        is_kept = self._stop.keeps_the_fleet if self._stop else self._cause != AMENDED
-        return is_kept and self.tracker.reached < last and not self._has_wrong_result()
+        is_kept = not self._stop or self._stop.keeps_the_fleet
+        is_spoilt = is_ended_by_amendments(state) or self._has_wrong_result()
+        return is_kept and self.tracker.reached < last and not is_spoilt
 
     def _stop_for_leavers(self) -> _Stop | None:
         """Every step is saved as it is committed, so a stop only asks whether another fits."""

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import Peer
 from samebits.store.log.entries import Generation, RunState
+from samebits.store.log.fleets import is_ended_by_amendments
 
 
 def survivors(fleet: int, pongs: Sequence[m.Pong], state: RunState) -> list[m.Pong]:
@@ -13,7 +14,7 @@ def survivors(fleet: int, pongs: Sequence[m.Pong], state: RunState) -> list[m.Po
     current = state.current
     if not (fleet and state.live and current and current.fleet == fleet):
         return []
-    is_amended = len(state.amendments_through(state.saved)) != state.followed
+    is_amended = is_ended_by_amendments(state)
     was_halted = any(pong.ran.generation >= fleet and not pong.ran.was_dropped for pong in pongs)
     has_failed_test = any(not test.idle for test in state.self_tests.failed)
     if is_amended or was_halted or has_failed_test or wrong_results(fleet, pongs):
