@@ -1,5 +1,6 @@
 """Small real runs for the audit tools to look at."""
 
+import time
 from pathlib import Path
 
 import msgspec
@@ -8,6 +9,7 @@ import numpy as np
 import samebits
 from samebits.store import open_store
 from samebits.store.log.entries import Steps
+from samebits.store.log.lease import Lease, read_lease, write_lease
 from samebits.store.log.run_log import RunLog
 from tests import jobs
 
@@ -71,3 +73,10 @@ def with_step(step, **fields):
         return Steps(entry.generation, tuple(records))
 
     return change
+
+
+def lead(log, activity="recovering", ahead=0.0, seconds=1000.0):
+    """Writes the lease of a leader that is alive, and whose clock may be `ahead`."""
+    number, at = read_lease(log.store).number + 1, time.time() + ahead
+    lease = Lease(number, "ada", "127.0.0.1:1", activity=activity, seconds=seconds, time=at)
+    write_lease(log.store, msgspec.structs.replace(lease, entries=log.state.entries))

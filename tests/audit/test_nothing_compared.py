@@ -119,7 +119,7 @@ def test_a_replay_checks_the_parent_even_if_no_step_is_in_it(run, config, tmp_pa
 @pytest.mark.slow
 def test_a_reference_is_down_after_a_time_out_only_if_it_was_killed(run, config, monkeypatch):
     def condition(now):
-        return condition_of(RunLog.open(run), Lease(0, released=True), 0.5, now)[0]
+        return condition_of(RunLog.open(run), Lease(0, released=True), now)[0]
 
     def save_slowly_and_die(*_):
         overdue, deadline = time.time() + 2.1, time.monotonic() + 120

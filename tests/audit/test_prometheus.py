@@ -7,11 +7,13 @@ from samebits.cli import main
 from samebits.store.log.entries import Generation
 from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
+from tests.audit.runs import lead
 
 
 def test_each_run_has_its_metrics_and_one_that_cannot_be_read_hides_none(run, original, tmp_path):
     log, lost = RunLog.open(run), tmp_path / 'no "such"\\run'
     hosts = Host("ada", 2, "10.0.0.1:7"), Host("bo", 1, "10.0.0.2:7")
+    lead(log)
     log.append(Generation(2, "ada", hosts, log.checkpoint(8), {}, "rank 3 was killed"))
     line = ["status", "--prometheus", *map(str, (run, lost, original))]
     done = CliRunner().invoke(main, line)

@@ -12,7 +12,7 @@ from samebits.store.log.downtime import stores_date, times_at
 from samebits.store.log.entries import Ended, Generation, Steps
 from samebits.store.log.parts import Host
 from samebits.store.log.run_log import RunLog
-from tests.audit.runs import command
+from tests.audit.runs import command, lead
 from tests.store.writer import Writer
 
 
@@ -21,6 +21,7 @@ def test_status_shows_progress_and_each_recovery(run):
     log = RunLog.open(run)
     hosts = Host("ada", 2, "10.0.0.1:7"), Host("bo\x1b[2J", 1, "10.0.0.2:7")
     layout = {"ranks": [2, 1], "tp": 1, "threads": [1, 1], "micro_batch": 2}
+    lead(log)
     log.append(Generation(2, "ada", hosts, log.checkpoint(8), layout, "rank 3 was killed"))
     found = samebits.status(run)
     assert (found.condition, found.step, found.steps, found.saved) == ("recovering", 12, 20, 12)

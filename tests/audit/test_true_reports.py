@@ -15,7 +15,7 @@ from samebits.store.log.parts import Host
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from tests import needs
-from tests.audit.runs import command, make_run
+from tests.audit.runs import command, lead, make_run
 
 pytestmark = pytest.mark.filterwarnings("ignore:The learning rate jumps")
 
@@ -204,7 +204,7 @@ def test_a_superseded_job_is_not_finished_while_it_still_trains(line, tmp_path, 
     log.append(Steps(2, (replace(log.steps()[-1], step=13),)))
     samebits.fork(run, config, tmp_path / "fork", supersede=True)
     later = time.time() + 3600
-    monkeypatch.setattr("samebits.audit.activity._SILENT_SECONDS", 1800)
+    lead(log, "training", seconds=1800.0)
     assert samebits.status(run).condition == "training"
     with monkeypatch.context() as patch, pytest.raises(Waits):
         patch.setattr(history.time, "sleep", Mock(side_effect=Waits))

@@ -87,8 +87,8 @@ def test_a_job_that_dies_with_the_borrower_of_its_lease_is_down_after_a_time_out
     lease = read_lease(store)
     assert lease.borrowed
     now = time.time()
-    assert condition_of(log, lease, 0.5, now)[0] == "training"
-    assert condition_of(log, lease, 0.5, now + 21)[0] == "down"
+    assert condition_of(log, lease, now)[0] == "training"
+    assert condition_of(log, lease, now + 21)[0] == "down"
 
 
 def test_it_spares_the_one_before_a_checkpoint_with_a_bad_block(tmp_path):

@@ -1,20 +1,43 @@
 """What a job is doing now. The log shows only what it has done, so the lease says the rest."""
 
-from typing import Literal, cast, get_args
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import Literal, TypeVar, cast, get_args
 
+from msgspec.structs import replace
+
+from samebits.store.backends.files import Store
 from samebits.store.log.entries import Generation, RunState, Start, Steps
-from samebits.store.log.heartbeat import last_beat
-from samebits.store.log.lease import Lease
+from samebits.store.log.heartbeat import Beat, last_beat
+from samebits.store.log.lease import Lease, read_lease
+from samebits.store.log.records import Record
 from samebits.store.log.run_log import RunLog
 from samebits.trust.unproven import unproven_gaps
 
 Activity = Literal["training", "waiting", "recovering", "stalled"]
 Condition = Literal[Activity, "down", "new", "finished", "stopped", "failed", "rewound"]
 
-# Where no lease or heartbeat tells of the job, it is down after this silence.
-_SILENT_SECONDS = 60.0
-_SILENT_STEPS = 10
+Sign = TypeVar("Sign", Lease, Beat)
+
 _PROGRESS = Start, Generation, Steps
+_SKEW = 2.0  # seconds by which a writer's clock may be ahead of a reader's
+_LOOKS = 60  # for the next sign of life, in the time within which it is due
+
+
+def lease_by_our_clock(store: Store) -> Lease:
+    return _by_our_clock(read_lease(store), lambda: read_lease(store))
+
+
+def _by_our_clock(sign: Sign, read: Callable[[], Sign | None]) -> Sign:
+    """A sign of life from the future would count for hours, so only the next one does."""
+    if sign.time <= time.time() + _SKEW:
+        return sign
+    for _ in range(_LOOKS):
+        time.sleep(sign.seconds / _LOOKS)
+        if (later := read()) and later != sign:
+            return replace(later, time=time.time())
+    return replace(sign, time=0.0)
 
 
 def said_by(lease: Lease, now: float) -> Activity | None:
@@ -35,12 +58,10 @@ def has_finished(state: RunState, first: int) -> bool:
     return outcome == "finished" or not unproven_gaps(state)
 
 
-def condition_of(
-    log: RunLog, lease: Lease, step_seconds: float, now: float
-) -> tuple[Condition, str]:
+def condition_of(log: RunLog, lease: Lease, now: float) -> tuple[Condition, str]:
     """The condition and its cause."""
     state, ending = log.state, log.state.ending
-    condition, cause = _of_the_job(log, lease, step_seconds, now)
+    condition, cause = _of_the_job(log, lease, now)
     # A job that was shortened or superseded commits steps until it has seen that.
     goes_on = state.live and state.unfollowed and condition in get_args(Activity)
     if has_finished(state, log.spec_after(()).train.steps) and not goes_on:
@@ -48,14 +69,12 @@ def condition_of(
     return condition, cause
 
 
-def _of_the_job(
-    log: RunLog, lease: Lease, step_seconds: float, now: float
-) -> tuple[Condition, str]:
+def _of_the_job(log: RunLog, lease: Lease, now: float) -> tuple[Condition, str]:
     """The job's condition and its detail, by the lease or the last entry, whichever is later."""
     state, said = log.state, said_by(lease, now)
     ending = state.ending
     if not state.under_way:
-        resumed = lease.time > next(log.newest_first()).time
+        resumed = _follows(lease, next(log.newest_first()))
         if said and resumed and (said == "waiting" or not lease.released):
             return ("recovering" if said == "training" else said), lease.detail
         if ending and ending.outcome == "finished":
@@ -66,14 +85,24 @@ def _of_the_job(
     if said and lease.released and said != "waiting":
         return "recovering", "the leader has left"
     last = next(each for each in log.newest_first() if isinstance(each.entry, _PROGRESS))
-    if said and lease.time > last.time:
+    # A new leader may take the lease before it has read the log's end.
+    is_new = lease.address and state.current and lease.holder != state.current.leader
+    if said and (is_new or _follows(lease, last)):
         return said, lease.detail
-    unleased = not lease.activity or last.time > lease.time + lease.seconds
-    recent = now < last.time + _SILENT_SECONDS + _SILENT_STEPS * step_seconds
-    if not said and (beat := last_beat(log.store, state.generation)):
-        recent = now < max(beat.time, last.time) + beat.seconds
-    if not said and not (unleased and recent):
+    if not (said or _has_a_heartbeat(log, now)):
         return "down", "no host leads the job"
     if isinstance(last.entry, Generation):
         return "recovering", last.entry.cause
     return "training", ""
+
+
+def _follows(lease: Lease, record: Record) -> bool:
+    """Only for a lease that doesn't name the log's length do two writers' clocks decide."""
+    return lease.entries > record.index if lease.entries else lease.time > record.time
+
+
+def _has_a_heartbeat(log: RunLog, now: float) -> bool:
+    read = partial(last_beat, log.store, log.state.generation)
+    if not (beat := read()):
+        return False
+    return now < _by_our_clock(beat, read).time + beat.seconds

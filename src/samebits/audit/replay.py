@@ -102,7 +102,7 @@ def replay(
     is_down = False
     if shared:
         _range(log, first, last)  # A mistake must not take up the scratch store.
-        condition, _ = condition_of(log, read_lease(log.store), 0.0, time.time())
+        condition, _ = condition_of(log, read_lease(log.store), time.time())
         isa = ORACLE if computers.wishes.isa == ORACLE else None
         request = Request(log.head, spec, first, last, sample, seed, condition == "down", isa)
         request = agree_on_head(shared, request, _runs_read(log, parents))

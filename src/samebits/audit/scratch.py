@@ -321,7 +321,7 @@ class Hosts:
                 return False
             if not (gone := _lost_state(log)):
                 return True
-            condition, _ = condition_of(log, read_lease(log.store), 0.0, time.time())
+            condition, _ = condition_of(log, read_lease(log.store), time.time())
             if not log.state.under_way or condition not in get_args(Activity):
                 raise gone
             if self.on_event and not has_told:

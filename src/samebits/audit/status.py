@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from samebits.audit.activity import Condition, condition_of, said_by
+from samebits.audit.activity import Condition, condition_of, lease_by_our_clock, said_by
 from samebits.errors import Damaged
 from samebits.layout.layout import Layout
 from samebits.results.record import RATE_STEPS, StepRecord, rows_a_second, tokens_a_second
@@ -21,7 +21,6 @@ from samebits.store import open_store
 from samebits.store.checkpoints.reading import verdict_on
 from samebits.store.log.downtime import times_at
 from samebits.store.log.entries import Amended, Generation, Members, Start, Steps
-from samebits.store.log.lease import read_lease
 from samebits.store.log.loading import Loading
 from samebits.store.log.parts import Host, Parent, Quarantined
 from samebits.store.log.records import Record, election_slots, read_record
@@ -120,7 +119,7 @@ class Status(Struct, frozen=True):
 def status(run: Run, *, all_generations: bool = False) -> Status:
     """The state of a run, with its last hundred generations, or all. Each costs one request."""
     log = settled_log(open_store(run))
-    lease, now, state = read_lease(log.store), time.time(), log.state
+    lease, now, state = lease_by_our_clock(log.store), time.time(), log.state
     if not state.entries:
         said = said_by(lease, now)
         if not said or (lease.released and said != "waiting"):
@@ -130,8 +129,7 @@ def status(run: Run, *, all_generations: bool = False) -> Status:
     last = read_record(log.store, state.entries - 1)
     latest = list(log.steps_after(max(state.first_step, state.position - RATE_STEPS)).values())
     recent = latest[-RATE_STEPS:]
-    longest = max((record.seconds for record in recent), default=0.0)
-    condition, cause = condition_of(log, lease, longest, now)
+    condition, cause = condition_of(log, lease, now)
     slots = sorted(election_slots(log.store, state)) if all_generations else state.elections
     periods = tuple(filter(None, map(period_of, log.records(slots))))
     current = _as_it_is_now(periods[-1], log) if periods else None

@@ -85,4 +85,4 @@ def follow(log: RunLog) -> Iterator[StepRecord | Rewound | Amended]:
 
 
 def _is_over(log: RunLog) -> bool:
-    return condition_of(log, read_lease(log.store), 0.0, time.time())[0] == "finished"
+    return condition_of(log, read_lease(log.store), time.time())[0] == "finished"

@@ -28,7 +28,7 @@ from samebits.store.log.earlier_tries import results_to_repeat
 from samebits.store.log.endings import still_damaged
 from samebits.store.log.entries import Entry, Generation, RunState
 from samebits.store.log.held_out import HeldOut, with_held_out
-from samebits.store.log.lease import read_lease, write_lease
+from samebits.store.log.lease import Lease, read_lease, write_lease
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.waiting import count_waiting
@@ -36,6 +36,11 @@ from samebits.store.log.waiting import count_waiting
 PROOFS = "cluster/proofs"
 
 Hint = TypeVar("Hint")
+
+
+def _unstamped(lease: Lease) -> Lease:
+    """The protocol has no wall clock, and leaves these to onlookers."""
+    return replace(lease, time=0.0, entries=0)
 
 
 class StoreClient:
@@ -58,6 +63,10 @@ class StoreClient:
         self._notes = Notes(store)
         self._log: RunLog
 
+    @property
+    def _known_entries(self) -> int:
+        return self._log.state.entries if hasattr(self, "_log") else 0
+
     def perform(self, request: Request) -> Reply:
         try:
             return Reply(request.queue, self._answer(request))
@@ -71,10 +80,10 @@ class StoreClient:
     def _answer(self, request: Request) -> object:
         match request:
             case requests.ReadLease():
-                return replace(read_lease(self._store), time=0.0)  # The protocol has no wall clock.
+                return _unstamped(read_lease(self._store))
             case requests.WriteLease(lease):
-                stamped = replace(lease, time=round(time.time(), 3))
-                return replace(write_lease(self._store, stamped), time=0.0)
+                stamped = replace(lease, time=round(time.time(), 3), entries=self._known_entries)
+                return _unstamped(write_lease(self._store, stamped))
             case requests.TouchStore():
                 self._store.touch()
             case requests.WriteProof(name):

@@ -17,8 +17,8 @@ class Lease(Struct, frozen=True):
 
     Every release must be able to read it, so fields are only ever added, with defaults.
 
-    Four of them are for onlookers: what the job was doing at `time` by the writer's clock,
-    and within how many `seconds` a job that is alive writes the next lease.
+    Five of them are for onlookers: what the job was doing at `time` by the writer's clock, when the
+    log had so many `entries`, and within how many `seconds` a job that is alive writes the next.
     A holder that `renews_soon` promises to write the next well within its silence limit.
     """
 
@@ -32,6 +32,7 @@ class Lease(Struct, frozen=True):
     seconds: float = 0.0
     time: float = 0.0
     renews_soon: bool = False
+    entries: int = 0
 
     @property
     def borrowed(self) -> bool:

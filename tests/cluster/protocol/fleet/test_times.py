@@ -1,13 +1,15 @@
 """A fleet's times count every second of every host that is alive."""
 
 import pytest
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from samebits.cluster.protocol.fleet.time_kept import FleetTimeKept
+from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.cluster.protocol.time_kept import RecentTimes
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store.log.entries import Steps
+from samebits.store.log.run_log import RunLog
 from tests.cluster.protocol.fleet.scenes import an_owner, go_on, training
 from tests.cluster.simulation.world import Host
 
@@ -123,8 +125,15 @@ def test_one_slow_calm_step_sets_no_worth_for_later_ones():
     assert clock.shares() == {"kept": 124 / 204, "waiting": 80 / 204}
 
 
-def test_replicas_share_their_hosts_seconds():
-    clock = Clock(steps=0)
-    clock.kept.replicas = [1, 2, 4, 4]
-    clock.steps(20, passes=(10.0, 20.0, 40.0, 0.0))
-    assert clock.shares() == {"kept": 30 / 80, "waiting": 50 / 80}
+def test_a_hosts_seconds_are_those_of_its_replicas_side_by_side(monkeypatch):
+    def seconds_of_passes():
+        world = training()
+        return RunLog(world.store).steps()[2].compute
+
+    def add(tracker, host, report, real=FleetTracker.add):
+        real(tracker, host, replace(report, replicas=4))
+
+    alone = seconds_of_passes()
+    monkeypatch.setattr(FleetTracker, "add", add)
+    assert sum(alone) > 0
+    assert seconds_of_passes() == pytest.approx([each / 4 for each in alone], abs=1e-3)

@@ -1,7 +1,6 @@
 """The leader's account of where the time of a fleet's hosts goes, as they come and go."""
 
 from collections import deque
-from itertools import zip_longest
 from statistics import median
 
 from samebits.cluster.protocol.time_kept import FEWEST_TIMED, STEPS_TIMED, RecentTimes, TimeKept
@@ -24,7 +23,6 @@ class FleetTimeKept(TimeKept):
         self._starting_hosts = 0
         self._working = self._starting = 0.0  # host-seconds
         self._counted = self._kept = 0.0  # those of `_working` up to the last step, and its worth
-        self.replicas: list[int] = []  # of each host in the next record, which run side by side
         self._disturbed = STEPS_DISTURBED if self._is_restart else FIRST_STEPS  # of the next steps
         self._rows = 0  # of the last step
         self._unvalued = 0  # disturbed steps whose worth may yet change
@@ -54,8 +52,7 @@ class FleetTimeKept(TimeKept):
             self._calm.clear()
         if self._disturbed or stalled or self._starting_hosts:
             self._unvalued += 1
-            hosts = zip_longest(record.compute, self.replicas, fillvalue=1)
-            self._passes += sum(seconds / replicas for seconds, replicas in hosts)
+            self._passes += sum(record.compute)
         else:
             self._calm.append(took)
             self._kept += took

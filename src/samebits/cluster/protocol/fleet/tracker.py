@@ -199,7 +199,10 @@ class FleetTracker(Tracker):
                     self.seconds_given[name] = self.seconds_given.get(name, 0.0) + seconds
             self.idle = {x for x, rows in zip(names, whole.record.rows, strict=True) if not rows}
             self._replicas = {name: self._replicas.get(name, 1) for name in names}
-            self.time_kept.replicas = list(self._replicas.values())
+            # A host's replicas computed their leaves side by side.
+            pairs = zip(whole.record.compute, self._replicas.values(), strict=True)
+            compute = tuple(round(seconds / replicas, 4) for seconds, replicas in pairs)
+            whole = whole._replace(record=replace(whole.record, compute=compute))
             self._on_whole(whole.record, None)
             self.digests.clear()
             self.taken = None if self.difference else whole
