@@ -19,7 +19,7 @@ from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy
 from samebits.cluster.protocol.fleet.committer import FleetCommitter
 from samebits.cluster.protocol.fleet.members import FleetMembers
-from samebits.cluster.protocol.fleet.monitor import FleetMonitor
+from samebits.cluster.protocol.fleet.monitor import NO_ROOM, FleetMonitor
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
 from samebits.cluster.protocol.gatherer import Gatherer
 from samebits.cluster.protocol.log_writer import LogWriter
@@ -116,6 +116,12 @@ class Leader:
     def activity(self) -> tuple[str, str] | None:
         """What the job is doing and why, for the lease. A new leader doesn't know yet."""
         monitor = self._monitor
+        if (
+            isinstance(monitor, FleetMonitor)
+            and monitor.running
+            and monitor.tracker.table.lacks_room
+        ):
+            return "waiting", f"for more hosts: {NO_ROOM}"
         if monitor and monitor.running and monitor.overdue.report:
             return "stalled", monitor.overdue.report
         if monitor and monitor.running and monitor.tracker.ready:

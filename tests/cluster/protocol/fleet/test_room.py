@@ -2,6 +2,7 @@
 
 from samebits.cluster.protocol.fleet.monitor import NO_ROOM
 from samebits.fleet.shape import Shape
+from samebits.store.log.lease import read_lease
 from tests.cluster.protocol.fleet.scenes import a_fleet, fleets, go_on, restarted
 from tests.cluster.protocol.fleet.test_changes import notices
 from tests.cluster.simulation.fleet_hosts import toy_shards
@@ -65,3 +66,13 @@ def test_with_no_joiner_the_survivors_get_new_shapes():
     world.fleet_planner.shape = Shape()
     assert go_on(world, 4, seconds=2 * WATCHDOG) > WATCHDOG
     assert fleets(world) == [1, 2] and world.promises.generations[-1].cause == NO_ROOM
+
+
+def test_a_leader_that_waits_for_room_says_so():
+    world = after_losing(2)
+    world.run(WATCHDOG / 2)
+    lease = read_lease(world.store)
+    assert lease.activity == "waiting" and NO_ROOM in lease.detail
+    Host(world, joining=True)
+    go_on(world, 4)
+    assert world.run(TIMEOUT, lambda: read_lease(world.store).activity == "training")
