@@ -91,6 +91,20 @@ def test_and_what_one_that_was_cut_off_had_been_reading(local, backup, monkeypat
     load(local, RunLog(local).state.latest)
 
 
+def test_one_that_never_stopped_the_job_is_not_taken_up_unasked(local, backup, monkeypatch):
+    writer = Writer(local).save(1, 2)
+    samebits.backup(local.url, backup)
+    with monkeypatch.context() as patch, pytest.raises(Killed):
+        patch.setattr(module, "holding_the_lease", lambda _: die())
+        samebits.restore(backup, local.url)
+    writer.save(3, 4)
+    samebits.backup(local.url, backup)
+    with pytest.raises(Refused, match="was cut off"):
+        samebits.restore(backup, local.url)
+    assert samebits.restore(backup, local.url, 4).step == 4
+    assert not [*backup.glob("log/restoring-*")]
+
+
 @pytest.mark.parametrize("has_a_mark", [True, False])
 def test_swapped_arguments_change_nothing(prepare, run, backup, has_a_mark):
     prepare(run, 2)

@@ -34,7 +34,7 @@ class Ledger:
                 self._readings.append((call["began"], call["at"], places[head] + 1))
         self.not_before, self.not_after = cache(self._not_before), cache(self._not_after)
         self.heads, self.voided = {}, {}  # by hash; by step, each record with the void's index
-        steps, saves, retired, wrong, exposed = [], [], [], [], False
+        steps, saves, wrong, exposed = [], [], [], False
         for entry in history.entries:
             match entry["type"]:
                 case "generation":
@@ -57,7 +57,6 @@ class Ledger:
                 case "saved" if not members.is_first_base(entry["checkpoint"]):
                     saves.append(entry["checkpoint"])
                 case "retired":
-                    retired += entry["checkpoints"]
                     saves = [each for each in saves if each not in entry["checkpoints"]]
                 case "rewound":
                     for records in steps[entry["step"] :]:
@@ -68,7 +67,7 @@ class Ledger:
                     wrong = [step for step in wrong if step <= entry["step"]]
                     if entry.get("adopted"):  # `restore` has brought back what was retired.
                         back = (x for x in entry["adopted"]["checkpoints"] if x not in saves)
-                        saves += [each for each in back if each in retired]
+                        saves += [each for each in back if each in history.checkpoints]
             first = wrong[0] if wrong else None
             self.heads[entry["hash"]] = {"step": len(steps), "saves": [*saves], "wrong": first}
 

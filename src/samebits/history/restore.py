@@ -127,7 +127,7 @@ def _require_no_backup(source: Store, target: Store) -> None:
     if is_marked_as_backup(target):
         advice = f"If it is to be a run from now on, delete {target.path(BACKUP_MARK)}."
     elif last_index(target) >= 0 and source.list("cluster") and not target.list("cluster"):
-        if last_index(target) >= last_index(source) or not is_prefix_of(target, source):
+        if not is_prefix_of(target, source):
             return
         advice = "To bring it up to date, use `samebits backup`."
     else:
@@ -143,9 +143,9 @@ def _held(log: RunLog, target: Store) -> RunLog:
 
     A `backup` changes the log first, and then looks for holds. This does the reverse.
     """
-    source, generation = log.store, state_of(target).generation
+    source, own = log.store, state_of(target)
     for _ in range(_TRIES):
-        place_hold(source, target, Hold(log.state.entries, log.head, generation))
+        place_hold(source, target, Hold(log.state.entries, log.head, own.generation, own.step))
         if (now := open_settled(source)).head == log.head:
             return log
         log = now
@@ -159,7 +159,8 @@ def _log_of_a_cut_restore(log: RunLog, target: Store, step: int | None) -> RunLo
         return None
     if step is not None:
         return then if any(each.step == step for each in then.state.checkpoints) else None
-    if state_of(target).generation <= hold.generation:
+    own = state_of(target)
+    if own.generation <= hold.generation and own.step <= hold.step:
         return then
     if then.state.latest == log.state.latest:
         return None

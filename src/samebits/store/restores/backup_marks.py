@@ -28,11 +28,15 @@ class _Mark(Struct, frozen=True):
 
 
 class Hold(Struct, frozen=True):
-    """The backup's log had so many `entries` and this `head`, and the run's that `generation`."""
+    """The backup's log had so many `entries`, and this `head`.
+
+    The run had got to that `generation` and `step`.
+    """
 
     entries: int
     head: str
     generation: int
+    step: int
 
     def log_in(self, backup: Store) -> RunLog | None:
         """The log that is held, if it is this backup's."""
