@@ -259,11 +259,15 @@ class FailurePolicy:
         return self._contain(case, plan, {name: troubles[name] for name in alike}, cause)
 
     def shunned(self, plan: GenerationPlan) -> list[set[str]]:
-        """For each shard, the hosts that had better not own it in a load that is tried again."""
+        """For each shard, the hosts that had better not own it in a load that is tried again.
+
+        A host on trial that the job can't spare may compute leaves, but is to own nothing.
+        """
         cases = (case for (_, part), case in self._cases.items() if part in plan.chain)
         last = next((case.misses[-1].readers for case in cases if case.misses), ())
         readers = self._readers(plan)
-        return [{name for name in readers if readers[name] == each} for each in last]
+        on_trial = {name for name in plan.workers if name in self.quarantine}
+        return [on_trial or {name for name in readers if readers[name] == x} for x in last]
 
     def _readers(self, plan: GenerationPlan) -> dict[str, str]:
         hosts = (member.pong.host for member in self._membership.members.values())
@@ -395,7 +399,9 @@ class FailurePolicy:
         text, is_hang = summary(trouble.failure.text), trouble.kind == "stuck"
         members, readers = self._membership.members, self._readers(plan) if case.misses else {}
         fewest = self._context.setup.settings.cluster.min_hosts
-        fewest = max(1, fewest - len(readers) + len(set(readers.values())))
+        workers, fewest = plan.workers, max(1, fewest - len(readers) + len(set(readers.values())))
+        if case.misses and plan.fleet:  # Only owners load, and a host may own nothing.
+            workers, fewest = self.owners, 1
 
         def unit(name: str) -> str:
             """What takes a turn to be left out. After a missed digest that is a whole machine."""
@@ -405,7 +411,7 @@ class FailurePolicy:
             fewest, RULES[way_of(trouble)[0]].tries, is_hang
         )
         trial = case.bisection.next_trial(
-            set(map(unit, plan.workers)),
+            set(map(unit, workers)),
             list(map(unit, self._newcomers(plan))),
             set(map(unit, members)),
             set(map(unit, self._proven)),

@@ -15,18 +15,20 @@ NO_FULL_SAVES = Checkpoints(seconds=1e6, keep_every=0)
 
 
 def resumed_on(world, machines):
-    """Each letter is a host's machine. The first of them is bad."""
+    """Each letter is a host's machine. It returns the hosts of x, which is the bad one."""
     for host in world.hosts:
         host.kill()
     for machine in machines:
         name = f"h{len(world.hosts):03d}"
         Host(world, joining=True, me=Peer(name, f"at-{name}", (1,), hostname=machine))
-    return world.hosts[-len(machines) :][: machines.count(machines[0])]
+    hosts = zip(world.hosts[-len(machines) :], machines, strict=True)
+    return [host for host, machine in hosts if machine == "x"]
 
 
 def rebuilds_wrongly(bad, monkeypatch):
     def rebuild(self, shard, step, real=fleet_hosts.OwningHost._rebuild):
-        errs = self.world.host in bad and len(self.table.commit.chain) > 1
+        commit = self.table.commit  # Once that has its `states`, a real heir checks its own.
+        errs = self.world.host in bad and len(commit.chain) > 1 and not commit.states
         return {id: value ^ errs for id, value in real(self, shard, step).items()}
 
     monkeypatch.setattr(fleet_hosts.OwningHost, "_rebuild", rebuild)
@@ -40,10 +42,23 @@ def test_a_machine_that_goes_through_a_chain_wrongly_is_left_out(machines, monke
     assert not state_of(world).damaged and not world.promises.redone
 
 
-def test_if_the_job_cannot_spare_it_the_chain_is_not_blamed(monkeypatch):
+@pytest.mark.parametrize("machines", ["xa", "xab", "abx", "axbcd"])
+def test_if_the_job_cannot_spare_it_other_hosts_load_all_shards(machines, monkeypatch):
+    world = training(len(machines), checkpoint=NO_FULL_SAVES, min_hosts=len(machines))
+    rebuilds_wrongly(resumed_on(world, machines), monkeypatch)
+    go_on(world, 3, seconds=120)
+    assert not state_of(world).damaged and not world.promises.redone
+
+
+def test_loads_that_never_agree_blame_no_file(monkeypatch):
+    def read_part(store, part, blocks, real=fleet_hosts.read_part):
+        error = len(world.promises.generations) * part.is_increment
+        return {id: value + error for id, value in real(store, part, blocks).items()}
+
     world = training(3, checkpoint=NO_FULL_SAVES, min_hosts=3)
     world.excuses.add(Diverged)
-    rebuilds_wrongly(resumed_on(world, "xab"), monkeypatch)
+    resumed_on(world, "xab")
+    monkeypatch.setattr(fleet_hosts, "read_part", read_part)
     world.finish()
     ((kind, text),) = scenes.errors(world.hosts[-3:])
     assert kind is Diverged and "several digests" in text and not state_of(world).damaged
