@@ -81,9 +81,10 @@ def test_damage_in_an_old_chain_is_not_pinned_on_the_full_save_after_it(part):
     world = training(5, checkpoint=replace(NO_FULL_SAVES, every=8))
     old = world.leader.ranks.toy.table.commit.chain[part]
     assert world.run(30, lambda: state_of(world).full_checkpoints)
+    world.step_seconds = 40.0  # A commit between the two reports would end their case.
     for host in world.hosts:
-        host.ranks.toy.leaf_seconds = 10.0
-    world.run(2)
+        host.ranks.toy.leaf_seconds = 20.0
+    world.run(3)
     for heir in scenes.members(world)[:2]:
         heir.ranks.finds_damaged(old, Damaged("A shard is missing."))
         world.run(3)
