@@ -1,5 +1,8 @@
 """The errors that samebits raises. Each kind has the exit code that the command line gives it."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 
 class SamebitsError(Exception):
     """A failure that would repeat if the same command were run again."""
@@ -15,6 +18,10 @@ class Refused(SamebitsError):
 
 class NoMemory(Refused):
     """The work doesn't fit in memory, in the way that it was asked for."""
+
+
+class Denied(Refused):
+    """A file may not be read or written. That may pass, and says nothing of whether it exists."""
 
 
 class Rejected(OSError):
@@ -58,3 +65,14 @@ class Unavailable(SamebitsError):
 
 class Full(Unavailable):
     """The store has no space left."""
+
+
+@contextmanager
+def unless_absent() -> Iterator[None]:
+    """Skips the rest of a block whose input is absent or unusable, but never for a denial."""
+    try:
+        yield
+    except Denied:
+        raise
+    except Refused:
+        pass

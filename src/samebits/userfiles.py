@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-from samebits.errors import Refused, Unavailable
+from samebits.errors import Denied, Refused, Unavailable
 
 # What a network file system or a strained machine gives, and may not give the next time.
 _NO_SYNC = (errno.EINVAL, errno.ENOTSUP, errno.EACCES)  # Not every folder can be synced or read.
@@ -47,7 +47,9 @@ def reading(path: object) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        kind = Unavailable if error.errno in _PASSING else Refused
+        kind: type[Exception] = Denied if isinstance(error, PermissionError) else Refused
+        if error.errno in _PASSING:
+            kind = Unavailable
         raise kind(f"Can't read {path}: {error.strerror or error}.") from None
 
 

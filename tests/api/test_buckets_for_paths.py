@@ -124,7 +124,7 @@ def test_parts_add_up_to_the_whole(there):
     samebits.prepare("in/*", "whole.npy")
     for number in (3, 1, 2):
         said = command("prepare", f"{there.url}/in/*", "-o", "c.npy", "--part", f"{number}/3")
-    assert 'files = "c-*-of-00003.npy"' in said and "mask" not in said
+    assert 'files = "c-?????-of-00003.npy"' in said and "mask" not in said
     parts = [np.load(path) for path in sorted(Path().glob("c-*-of-00003.npy"))]
     assert len(parts) == 3 and np.array_equal(np.concatenate(parts), np.load("whole.npy"))
     for part, problem in [("0/3", "1 <= I"), ("4/3", "1 <= I"), ("1/6", "5 files"), ("x", "I/N")]:

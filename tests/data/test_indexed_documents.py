@@ -5,6 +5,7 @@ import struct
 import numpy as np
 import pytest
 
+import samebits
 from samebits import Refused, Tokens
 from tests.data.writers import everything, some_tokens
 
@@ -53,3 +54,35 @@ def test_an_index_whose_documents_dont_cover_it_is_refused(tmp_path, firsts):
     pair(tmp_path, "a", [3, 6], firsts)
     with pytest.raises(Refused, match=r"a\.idx lists don't cover its 2 sequences"):
         opened(tmp_path / "a")
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    """A run with documents and no tokenizer."""
+    monkeypatch.chdir(tmp_path)
+    for seed, name in enumerate(["train", "val"]):
+        pair(tmp_path, name, [3, 7, 5, 9, 6], range(6), seed)
+    (tmp_path / "job.toml").write_text(
+        'model = {kind = "llama", dim = 16, layers = 1, heads = 2, ffn = 16, vocab = 1000}\n'
+        'data = {files = "train.bin", held_out = "val.bin", seq = 8, documents = true}\n'
+        "train = {steps = 1, batch = 2}"
+    )
+    samebits.train_reference("job.toml", "run")
+    return "run"
+
+
+@pytest.mark.slow
+def test_eval_of_a_named_pair_has_its_documents(run):
+    own, named = samebits.evaluate(run), samebits.evaluate(run, "val.bin")
+    assert (named.loss, named.tokens) == (own.loss, own.tokens)
+
+
+@pytest.mark.slow
+def test_eval_needs_a_tokenizer_only_for_text(run, tmp_path):
+    (tmp_path / "a.jsonl").write_text('{"input_ids": [1, 999, 3], "text": "Words"}')
+    assert samebits.evaluate(run, "a.jsonl", field="input_ids").tokens == 2
+    with pytest.raises(Refused, match="can't read text"):
+        samebits.evaluate(run, "a.jsonl")
+    (tmp_path / "a.jsonl").write_text('{"input_ids": [1, 2, 3], "labels": [-100, -100, 3]}')
+    with pytest.raises(Refused, match="Leave out --mask"):
+        samebits.evaluate(run, "a.jsonl", field="input_ids", mask="other.npy")

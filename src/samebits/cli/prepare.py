@@ -10,6 +10,7 @@ import click
 from samebits import text
 from samebits.cli import options
 from samebits.cli.bar import progress
+from samebits.data.parts import pattern_of
 from samebits.data.text.prepare import prepare
 
 
@@ -62,7 +63,7 @@ def command(inputs: tuple[str, ...], out: Path | str, **keys: Any) -> None:
     click.echo(f"Train on it with a vocabulary of at least {done.vocab}, and:\n\n[data]")
     table = {"kind": "tokens", "files": done.path, "mask": done.mask}
     for key in ("files", "mask") if keys["part"] else ():  # those of all the parts
-        table[key] = re.sub(r"(.*)-\d{5}(-of-\d{5})", r"\1-*\2", str(table[key] or ""))
+        table[key] = pattern_of(str(table[key] or ""))
     table["tokenizer"] = keys["tokenizer"]
     table["tokenizer_revision"] = keys["revision"]
     for key, value in table.items():

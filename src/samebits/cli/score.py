@@ -10,7 +10,8 @@ import msgspec
 from samebits.cli import model_options
 from samebits.cli.bar import progress, reading
 from samebits.cli.options import FILE
-from samebits.data.bucket import file_at
+from samebits.data.bucket import File, file_at
+from samebits.data.formats import find_anywhere
 from samebits.data.text.documents import Passage, passages
 from samebits.errors import Refused
 from samebits.inference.scoring import score
@@ -36,7 +37,8 @@ def command(
 
     MODEL is a run, or a Hugging Face name or folder.
     """
-    documents = [each for path in files for each in _documents(path, field, prompt_field)]
+    paths = [path for name in files for path in _matching(name)]
+    documents = [each for path in paths for each in _documents(path, field, prompt_field)]
     if not documents:
         raise Refused(f"There is no text to score in {', '.join(map(str, files))}.")
     items = [(each.prompt, each.text) if each.prompt else each.text for each in documents]
@@ -50,10 +52,15 @@ def command(
             click.echo(f"{result.log_likelihood:.6f}\t{result.tokens}\t{printable(document.where)}")
 
 
-def _documents(path: Path | str, field: str | None, prompt_field: str | None) -> Iterator[Passage]:
+def _matching(name: Path | str) -> list[File]:
+    """A file that is named keeps that name in the results."""
+    return [path] if (path := file_at(name)).exists() else find_anywhere(name)
+
+
+def _documents(path: File, field: str | None, prompt_field: str | None) -> Iterator[Passage]:
     """A long text file is read in parts, which are joined again."""
     parts = []
-    for passage in passages([file_at(path)], field, prompt_field):
+    for passage in passages([path], field, prompt_field):
         if isinstance(passage, Refused):
             raise passage
         if passage.given:

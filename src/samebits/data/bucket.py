@@ -18,7 +18,7 @@ from time import monotonic, sleep
 from typing import TYPE_CHECKING, Any, BinaryIO, TypeVar
 
 from samebits import userfiles
-from samebits.errors import Refused, Rejected, Throttled, Unavailable
+from samebits.errors import Denied, NoBucket, Refused, Rejected, Throttled, Unavailable
 from samebits.system.signals import interruptible
 
 if TYPE_CHECKING:
@@ -72,8 +72,10 @@ class _Bucket:
                     patience = _OUTAGE
                 if monotonic() >= began + patience:
                     never_worked = isinstance(error, Rejected) and patience <= _FIRST_PATIENCE
-                    if never_worked or isinstance(error, _Gone):
+                    if isinstance(error, _Gone) or (never_worked and isinstance(error, NoBucket)):
                         raise Refused(problem) from None
+                    if never_worked:
+                        raise Denied(problem) from None
                     raise Unavailable(f"{problem} It was tried for {patience} s.") from None
             else:
                 self._answered = True
@@ -221,6 +223,7 @@ class Remote:
 
 
 File = Path | Remote
+OnFolder = Callable[[File], None]  # It gets each folder that a pattern for files matches.
 
 
 @contextmanager
@@ -264,7 +267,7 @@ def file_at(path: str | os.PathLike[str]) -> File:
     return named(url)
 
 
-def matching(pattern: str) -> list[Remote]:
+def matching(pattern: str, on_folder: OnFolder = lambda folder: None) -> list[Remote]:
     """The objects that `s3://bucket/pattern` names, sorted."""
     whole = named(pattern)
     bucket, keys = whole._bucket, whole._key
@@ -282,6 +285,8 @@ def matching(pattern: str) -> list[Remote]:
             yield from (key for inner in _fitting(folders, part) for key in walk(inner, rest))
         else:
             yield from _fitting(files, part)
+            for key in _fitting(folders, part):
+                on_folder(Remote(f"{bucket.url}/{key}", bucket))
 
     if whole.exists():  # As on a disk, a name that is there is no pattern, whatever signs it has.
         return [whole]

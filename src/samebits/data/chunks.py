@@ -64,12 +64,17 @@ class CheckedFiles:
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_maps": {}}
 
-    def seal(self, memo: Memo | None = None, inspect: Inspect | None = None) -> str:
-        """The fingerprint. If the files must be read, `inspect(extent, offset, bytes)` sees all."""
+    def seal(
+        self, memo: Memo | None = None, inspect: Inspect | None = None, checked: str = ""
+    ) -> str:
+        """The fingerprint. If the files must be read, `inspect(extent, offset, bytes)` sees all.
+
+        `checked` tells what it checks, since another's reading counts only for the same check.
+        """
         small = ALWAYS_FETCHED if self.remote else ALWAYS_READ
         large = sum(extent.size for extent in self.extents) > small
         if memo is not None and large and (self._hashes is None or not memo.recalls):
-            self._hashes = self._remembered(memo, inspect)
+            self._hashes = self._remembered(memo, inspect, checked)
         elif self._hashes is None:
             self._hashes = self._hash_all(inspect)
         return fingerprint_of(
@@ -130,7 +135,7 @@ class CheckedFiles:
             self._maps[index] = mapped
         return mapped
 
-    def _remembered(self, memo: Memo, inspect: Inspect | None) -> bytes:
+    def _remembered(self, memo: Memo, inspect: Inspect | None, checked: str) -> bytes:
         # The key holds no path or time, so a copy of the data on another host finds the hashes.
         with ThreadPoolExecutor(self._threads) as pool:
             key = blake3(b"".join(pool.map(_sample, self.extents))).hexdigest(16)
@@ -142,7 +147,7 @@ class CheckedFiles:
                 self._recalled = True
                 return recalled
         if self._hashes is None or self._recalled:
-            self._hashes = self._hash_together(memo, inspect)
+            self._hashes = self._hash_together(memo, inspect, checked)
             self._recalled = False
         keep_another(memo, key, self._hashes)
         memo.put(self._place_key(key, self._hashes), blake3(self._hashes).hexdigest().encode())
@@ -164,13 +169,13 @@ class CheckedFiles:
             known = [each for each in known if each[chunk * HASH : (chunk + 1) * HASH] == found]
         return known[0] if known else None
 
-    def _hash_together(self, memo: Memo, inspect: Inspect | None) -> bytes:
+    def _hash_together(self, memo: Memo, inspect: Inspect | None, checked: str) -> bytes:
         """Hosts divide the work only for the very same objects: no fingerprint may mix copies."""
         with ThreadPoolExecutor(self._threads) as pool:
             versions = list(pool.map(_version, self.extents))
         if not all(versions):
             return self._hash_all(inspect)
-        key = fingerprint_of(*versions)[:32]
+        key = fingerprint_of(*versions, checked)[:32]
         pieces = self._pieces()
         each = max(_LEAST_PART, -(-len(pieces) // _MOST_PARTS))
         parts = [pieces[first : first + each] for first in range(0, len(pieces), each)]

@@ -3,9 +3,10 @@
 import fcntl
 import os
 import tempfile
-from collections.abc import Iterator, Sequence
+import time
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -17,6 +18,7 @@ from samebits.system import local_disk
 
 _PIECE = 8 << 20
 _THREADS = 8
+_STALLED = 20  # seconds without a piece, after which a download is no longer waited for
 
 
 @contextmanager
@@ -68,29 +70,43 @@ def _cached(file: Remote) -> Path:
     file.size()  # which refuses one that isn't there
     copy, note, version = _place(file, "files"), _place(file, "versions"), file.etag()
 
-    def versions() -> bytes:
-        status = copy.stat()
+    def versions(status: os.stat_result) -> bytes:
         return f"{version} {status.st_size} {status.st_mtime_ns}".encode()
 
     note.parent.mkdir(parents=True, exist_ok=True)
     with note.open("a+b") as noted:
-        fcntl.flock(noted, fcntl.LOCK_EX)  # One of this machine's processes fetches it.
+        _wait_for_another(noted)
         noted.seek(0)
-        if not (version and copy.exists() and noted.read() == versions()):
+        if not (version and copy.exists() and noted.read() == versions(copy.stat())):
             with userfiles.written(copy) as written:
-                _download(file, written)
+                _download(file, written, note.touch)
+                os.fsync(written.fileno())  # NFS sets the time when the bytes arrive.
+                own = versions(os.fstat(written.fileno()))
             noted.truncate(0)
-            noted.write(versions())
+            noted.write(own)
     return copy
 
 
-def _download(file: Remote, copy: BinaryIO) -> None:
+def _wait_for_another(noted: BinaryIO) -> None:
+    """One process fetches a file for all that share the cache, as long as it touches the note."""
+    touched, since = None, time.monotonic()
+    while time.monotonic() < since + _STALLED:
+        with suppress(BlockingIOError):
+            fcntl.flock(noted, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return
+        if touched != (touched := os.fstat(noted.fileno()).st_mtime_ns):
+            since = time.monotonic()
+        time.sleep(0.05)
+
+
+def _download(file: Remote, copy: BinaryIO, on_piece: Callable[[], None] = lambda: None) -> None:
     size, version = file.size(), file.etag()
 
     def fetch(start: int) -> int:
         data = rest = memoryview(file.read_patiently(start, min(start + _PIECE, size)))
         while rest:
             rest = rest[os.pwrite(copy.fileno(), rest, start + len(data) - len(rest)) :]
+        on_piece()
         return len(data)
 
     pool = ThreadPoolExecutor(_THREADS)

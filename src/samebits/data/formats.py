@@ -42,6 +42,7 @@ _HEAD = 1024
 _SEQUENCES_CHECKED = 1 << 14
 # The comments that `prepare` ends the header of a .npy file with
 TOKENIZER_NOTE = b"# tokens %s "
+PART_NOTE = b"# part %s "
 PAIR_NOTE = b"# masked %s\n"
 
 
@@ -58,6 +59,7 @@ class ArrayFile(NamedTuple):
     is_bare: bool = False
     index_file: File | None = None  # Megatron's
     tokenizer_mark: bytes | None = None
+    part: bytes | None = None  # its note of which part of a corpus this is
 
 
 def find(patterns: Paths, base: Path = Path()) -> list[Path]:
@@ -68,13 +70,25 @@ def find(patterns: Paths, base: Path = Path()) -> list[Path]:
 
 
 @bucket.shared_listings()
-def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
-    """The files that `patterns` name: in the order given, and each pattern's sorted by name."""
+def find_anywhere(patterns: Paths, base: Path = Path(), with_tables: bool = False) -> list[File]:
+    """The files that `patterns` name: in the order given, and each pattern's sorted by name.
+
+    A table that is a folder can't be read. It is refused, or `with_tables` is among the files.
+    """
     found: list[File] = []
+    folders: list[File] = []
     for pattern in listed(patterns):
         remote = pattern.startswith(bucket.SCHEME)
         bucket.file_at(pattern)  # which refuses any other kind of address
-        paths = bucket.matching(pattern) if remote else matching_on_disk(pattern, base)
+        inner: list[File] = []
+        paths = (
+            bucket.matching(pattern, inner.append)
+            if remote
+            else matching_on_disk(pattern, base, inner.append)
+        )
+        if not paths and (tables := _tables_among(inner, [])):
+            raise _is_a_table(tables[0])
+        folders += inner
         if not paths and remote and (folder := bucket.named(pattern)).is_dir():
             raise Refused(f"{folder} is a folder. Name the files in it, as in {folder / '*'}.")
         if not paths:
@@ -82,7 +96,28 @@ def find_anywhere(patterns: Paths, base: Path = Path()) -> list[File]:
         found += pairs_once(paths)
     if not found:
         raise Refused(f"No files were named by {patterns!r}.")
-    return found
+    if (tables := _tables_among(folders, found)) and not with_tables:
+        raise _is_a_table(tables[0])
+    return found + tables
+
+
+def _tables_among(folders: Sequence[File], files: Sequence[File]) -> list[File]:
+    """The folders that are tables, as Spark and pyarrow write them, with no file among `files`."""
+    suffixes = {path.suffix for path in files}.intersection(columns.SUFFIXES) if folders else ()
+
+    def is_table(folder: File) -> bool:
+        return is_text(folder) or any(any(folder.glob(f"*{suffix}")) for suffix in suffixes)
+
+    tables = filter(is_table, dict.fromkeys(folders))
+    return [x for x in tables if not any(str(path).startswith(f"{x}/") for path in files)]
+
+
+def _is_a_table(folder: File) -> Refused:
+    inside = f"{folder}/**/*{folder.suffix}"
+    return Refused(
+        f"{folder} is a folder, whose rows would be left out. Name the files in it too, as in "
+        f'"{inside}", or narrow the pattern.'
+    )
 
 
 def pairs_once(paths: Sequence[File]) -> list[File]:
@@ -198,8 +233,11 @@ def open_npy(path: File) -> ArrayFile:
         raise Refused(f"{path} holds {dtype} in the shape {shape}. It must hold rows of numbers.")
     if by_columns and len(shape) > 1:
         raise Refused(f"{path} is in Fortran order. Save numpy.ascontiguousarray of it.")
-    pair, mark = _noted(PAIR_NOTE, header), _noted(TOKENIZER_NOTE, header)
-    return _array(path, offset, size, dtype, shape)._replace(pair=pair, tokenizer_mark=mark)
+    return _array(path, offset, size, dtype, shape)._replace(
+        pair=_noted(PAIR_NOTE, header),
+        tokenizer_mark=_noted(TOKENIZER_NOTE, header),
+        part=_noted(PART_NOTE, header),
+    )
 
 
 def _noted(note: bytes, header: bytes) -> bytes | None:

@@ -105,6 +105,11 @@ def fetch(
     return Path(found)
 
 
+def is_offline() -> bool:
+    """Whether the user has said that the cache is all there is."""
+    return bool(extra("huggingface_hub.constants").HF_HUB_OFFLINE)
+
+
 def fetch_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:
     """A tokenizer's folder. Raises `Unavailable` if the hub is down and the cache has only part."""
     folder = fetch(source, [*TOKENIZER_FILES, "config.json"], revision)

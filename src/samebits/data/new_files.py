@@ -5,7 +5,6 @@ dataset, and never stand in the way of a run that has begun.
 """
 
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from functools import partial
 
 import numpy as np
@@ -24,11 +23,12 @@ from samebits.data.formats import (
 )
 from samebits.data.held_out_leaks import ranges_of
 from samebits.data.masks import require_own_masks
+from samebits.data.parts import require_whole_sets
 from samebits.data.separators import require_end_tokens
 from samebits.data.table import tokenizer_of
-from samebits.data.text.tokenizer import BYTES, Tokenizer, load_tokenizer, mark_of
+from samebits.data.text.tokenizer import BYTES, Tokenizer, mark_of, tokenizer_if_there
 from samebits.data.tokens import Tokens, head_of
-from samebits.errors import Refused, SamebitsError
+from samebits.errors import Refused
 from samebits.sources import Sources
 
 _MOST_FILES = 16  # of a dataset, evenly spread, whose first documents are looked at
@@ -46,8 +46,10 @@ def require_sound_files(
     wholes = dict.fromkeys(whole for dataset in datasets for whole, _ in ranges_of(dataset))
     new = [whole for whole in wholes if whole not in spared]
     files = [each for each in (*wholes, *spared) if isinstance(each, Tokens)]
+    had = {path for whole in spared for path in whole.paths}
     for whole in new:
         if isinstance(whole, Tokens):
+            require_whole_sets(whole.arrays, whole.absent_parts, had)
             _require_sound(whole)
             _require_stated_type(whole, files)
     if sources is not None:
@@ -91,10 +93,7 @@ def require_own_tokens(
 
 
 def _tokenizer(sources: Sources) -> Tokenizer | None:
-    if name := tokenizer_of(sources):
-        with suppress(SamebitsError):
-            return load_tokenizer(*name)
-    return None
+    return tokenizer_if_there(tokenizer_of(sources))
 
 
 def _require_stated_type(tokens: Tokens, every: Iterable[Tokens]) -> None:
@@ -134,10 +133,16 @@ def _require_sound(tokens: Tokens) -> None:
 def _require_no_mask(array: ArrayFile) -> None:
     path = array.extent.path
     mask = found_beside(path, mask_beside)
+    if not mask and path.suffix == ".ds":
+        mask = found_beside(path, _datatroves_mask)
     if mask or array.pair:
         has = f"has the mask {mask} beside it" if mask else "was prepared with a mask"
         way = "save the tokens anew with numpy.save" if array.pair else "move it away"
         raise Refused(f"{path} {has}, but no mask is set. Set it, or {way} to count every token.")
+
+
+def _datatroves_mask(path: File) -> File:
+    return path.with_name(f"{path.name}.loss")
 
 
 def _require_starts_kept(tokens: Tokens, end: int) -> None:

@@ -10,16 +10,16 @@ import stat
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from samebits.data.bucket import File
+from samebits.data.bucket import File, OnFolder
 from samebits.errors import Refused
 from samebits.userfiles import reading
 
 
-def matching_on_disk(pattern: str, base: Path) -> Sequence[File]:
+def matching_on_disk(pattern: str, base: Path, on_folder: OnFolder) -> Sequence[File]:
     path = (base / pattern).absolute()
     with reading(path):
         if path.is_dir():
-            raise Refused(f"{path} is a folder. Name the files in it, as in {path / '*.npy'}.")
+            raise Refused(f"{path} is a folder. Name the files in it, as in {path / '*'}.")
         if path.exists():
             return [path]
         if Path(f"{path}.idx").exists():
@@ -28,10 +28,10 @@ def matching_on_disk(pattern: str, base: Path) -> Sequence[File]:
     if parts[-1:] == ("**",):
         parts = (*parts, "*")
     # With two of `**`, a file is found once for each way to reach it.
-    return sorted(set(_walk(base.absolute(), parts)), key=str)
+    return sorted(set(_walk(base.absolute(), parts, on_folder)), key=str)
 
 
-def _walk(path: Path, parts: Sequence[str]) -> Iterator[Path]:
+def _walk(path: Path, parts: Sequence[str], on_folder: OnFolder) -> Iterator[Path]:
     with reading(path):
         if not (path.is_symlink() or path.exists()):
             return
@@ -41,14 +41,16 @@ def _walk(path: Path, parts: Sequence[str]) -> Iterator[Path]:
         if not parts:
             if stat.S_ISREG(mode):
                 yield path
+            elif stat.S_ISDIR(mode):
+                on_folder(path)
             return
         if not stat.S_ISDIR(mode):
             return
         names = _names(path, parts[0])
     if parts[0] == "**":
-        yield from _walk(path, parts[1:])
+        yield from _walk(path, parts[1:], on_folder)
     for name in names:
-        yield from _walk(path / name, parts if parts[0] == "**" else parts[1:])
+        yield from _walk(path / name, parts if parts[0] == "**" else parts[1:], on_folder)
 
 
 def _names(folder: Path, part: str) -> list[str]:

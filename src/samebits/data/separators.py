@@ -1,16 +1,21 @@
 """Checks that the token which `documents` names does end the documents of new data."""
 
 from collections.abc import Iterable
-from contextlib import suppress
-from pathlib import Path
 
+from samebits.config import Table
 from samebits.data import hub
 from samebits.data.dataset import Dataset, Targets
 from samebits.data.formats import documents_beside
 from samebits.data.table import tokenizer_of
-from samebits.data.text.tokenizer import as_list, load_tokenizer, settings_beside
+from samebits.data.text.tokenizer import (
+    TokenizerName,
+    as_list,
+    find_tokenizer,
+    settings_beside,
+    tokenizer_if_there,
+)
 from samebits.data.tokens import InMemoryTokens, Tokens
-from samebits.errors import Refused, SamebitsError
+from samebits.errors import Refused, unless_absent
 from samebits.sources import Sources
 
 _MOST_FILES = 16  # of a dataset, evenly spread, that are searched
@@ -77,12 +82,11 @@ def _named_tokens(sources: Sources) -> tuple[list[object], list[object]]:
     """The start tokens and the end tokens of a job's tokenizer, or else of its model's config."""
     if not (name := tokenizer_of(sources)):
         return [], []
-    with suppress(SamebitsError):  # Training on token files needs no tokenizer.
-        tokenizer = load_tokenizer(*name)
+    if tokenizer := tokenizer_if_there(name):
         return [*tokenizer.start], [tokenizer.end, *tokenizer.stops]
     if not hub.is_local(name.source, name.revision):
         return [], []
-    settings = settings_beside(Path(name.source, "config.json")).values()
+    settings = _settings_of(name).values()
     starts, ends = (
         [token for each in settings for token in as_list(each.get(key))]
         for key in ("bos_token_id", "eos_token_id")
@@ -97,3 +101,9 @@ def _way_on(whole: Dataset, file: Targets, marks: str) -> str:
         f"To say where documents begin, set documents = true, and beside each file save an array "
         f"that is true at their first tokens ({marks}), as {documents_beside(file.file).name}."
     )
+
+
+def _settings_of(name: TokenizerName) -> dict[str, Table]:
+    with unless_absent():
+        return settings_beside(find_tokenizer(name.source, name.revision))
+    return {}

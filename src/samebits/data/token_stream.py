@@ -37,8 +37,9 @@ class TokenStream:
         def inspect(index: int, offset: int, data: memoryview) -> None:
             self._decode(index, offset, data)
 
-        content = self.files.seal(memo, inspect)
-        return fingerprint_of(*(array.dtype.str for array in self._arrays), content)
+        types = [array.dtype.str for array in self._arrays]
+        content = self.files.seal(memo, inspect, fingerprint_of(*types, self._limit))
+        return fingerprint_of(*types, content)
 
     def rows(self, starts: Indices, width: int) -> NDArray[np.int32]:
         rows = np.empty((len(starts), width), np.int32)

@@ -25,6 +25,7 @@ from samebits.data.formats import (
 )
 from samebits.data.indexed_documents import IndexedDocuments
 from samebits.data.masks import find_masks
+from samebits.data.parts import absent_parts
 from samebits.data.token_stream import TokenStream, require_in_range
 from samebits.errors import Refused
 from samebits.graph.nodes import Field
@@ -81,6 +82,9 @@ class Tokens(Dataset):
         self.arrays = arrays = open_all(self.named, dtype)
         self.paths = [array.extent.path for array in arrays]
         _check_not_masks(arrays)
+        self.absent_parts = absent_parts(
+            arrays
+        )  # One that comes after this is not among the files.
         self._tokens = TokenStream(arrays, vocab, "token")
         self._files = [Targets(array.extent.path, 0, math.prod(array.shape)) for array in arrays]
         self._offsets = _offsets(self._files)

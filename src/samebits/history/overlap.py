@@ -86,7 +86,10 @@ def with_samples(
     require_no_copies(job.data, samples, _held_out_sets(job), job.sources.files_of_named_sets)
     require_other_tokens(job.data, _held_out_sets(job), memo, () if held_out else old)
     samples |= token_samples_of(job.data)
-    return job.sources | Sources(batches=batches, callers_rows=callers_rows(job), samples=samples)
+    recorded = job.sources
+    if earlier is None:
+        recorded |= lineage.for_a_new_run(recorded)
+    return recorded | Sources(batches=batches, callers_rows=callers_rows(job), samples=samples)
 
 
 def checked_sources(old: Spec, sources: Sources, step: int, job: Job, reshuffle: bool) -> Sources:

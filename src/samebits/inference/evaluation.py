@@ -32,7 +32,8 @@ from samebits.data.new_files import require_own_tokens, require_sound_files
 from samebits.data.table import held_out_files, held_out_rows, trained_field
 from samebits.data.text.documents import is_text
 from samebits.data.text.prepare import prepare
-from samebits.errors import Refused
+from samebits.data.text.tokenizer import NoTokenizer, Tokenizer
+from samebits.errors import Denied, Refused
 from samebits.graph.graph import Graph
 from samebits.inference.choices import Unnamed, chosen_term
 from samebits.inference.masks import (
@@ -127,8 +128,10 @@ def evaluate(
                 pack = "documents" in trained.graph.fields
                 if field is None:
                     field = trained_field(trained.sources.data, files)
-                done = prepare(paths, out, tokenizer=runner.tokenizer, field=field, pack=True)
+                done = prepare(paths, out, tokenizer=_tokenizer(runner), field=field, pack=True)
                 paths, seq = [str(out)], seq or max(1, min(trained.seq, done.tokens - 1))
+                if done.mask and mask is not None:
+                    raise Refused(f"The targets of {name} are marked already. Leave out --mask.")
                 if done.mask:
                     mask = done.mask
                     _give_chats_rows(out, Path(done.mask), seq)
@@ -150,6 +153,13 @@ def evaluate(
         for key, each in named.items()
     }
     return msgspec.structs.replace(score, sets=sets)
+
+
+def _tokenizer(runner: Runner) -> Tokenizer:
+    """A table of tokens needs none."""
+    if runner.known_tokenizer is None and isinstance(why := runner.read_tokenizer(), Refused):
+        return NoTokenizer(runner.trained.vocab, why)
+    return runner.tokenizer
 
 
 def _give_chats_rows(tokens: Path, mask: Path, seq: int) -> None:
@@ -275,6 +285,8 @@ def _own_sets(trained: Trained, seq: int | None) -> dict[str, tuple[datasets.Dat
             if seq is not None:
                 dataset = datasets.from_record(table | {"seq": seq}, trained.vocab)[0]
             sets[key] = dataset, name
+        except Denied:
+            raise
         except Refused as problem:
             warnings.warn(f"The held-out set {key} is left out. {problem}", stacklevel=3)
     return sets
@@ -296,10 +308,11 @@ def _documents(trained: Trained, paths: list[str], has_mask: bool) -> bool | int
         return token
     if any(packed):
         return True
-    ends = recorded_ends(trained.sources)
-    if "documents" in trained.graph.fields and len(ends) != 1:
-        if all(array.index_file for array in open_all(find_anywhere(paths), "uint8")):
-            return True
+    if "documents" not in trained.graph.fields:
+        return False
+    if any(array.index_file for array in open_all(find_anywhere(paths), "uint8")):
+        return True
+    if len(recorded_ends(trained.sources)) != 1:
         raise Refused(
             f"{trained.name} keeps documents apart, but has no one token on record that ends them, "
             "and these files have no boundaries beside them. Prepare them with --pack, or in "

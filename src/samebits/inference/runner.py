@@ -18,7 +18,7 @@ from samebits.data import Dataset
 from samebits.data.document_ends import recorded_ends
 from samebits.data.text.tokenizer import Tokenizer
 from samebits.data.text.tokenizer_hashes import TokenizerChanged
-from samebits.errors import Refused
+from samebits.errors import Denied, Refused
 from samebits.graph.graph import Graph
 from samebits.graph.nodes import Field
 from samebits.inference.masks import is_the_runs
@@ -78,7 +78,9 @@ class Runner:
     def known_tokenizer(self) -> Tokenizer | None:
         """For work that can do without one. The model's own may be unknown, or gone."""
         found = self.read_tokenizer()
-        if isinstance(found, Refused) and not (self._chosen or isinstance(found, TokenizerChanged)):
+        if isinstance(found, Refused) and not (
+            self._chosen or isinstance(found, TokenizerChanged | Denied)
+        ):
             return None
         return self.tokenizer
 

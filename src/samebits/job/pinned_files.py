@@ -86,7 +86,7 @@ def _among(
     """
     patterns = _at(tables, key[:-1])[key[-1]]
     try:
-        each = [[*map(str, find_anywhere(x, base))] for x in listed(patterns)]
+        each = [[*map(str, find_anywhere(x, base, with_tables=True))] for x in listed(patterns)]
     except Refused:
         return None
     matched = [file for files in each for file in files]

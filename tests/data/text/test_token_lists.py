@@ -7,6 +7,7 @@ import pytest
 
 import samebits
 from samebits import Refused
+from samebits.data.new_files import require_sound_files
 from samebits.data.text.encoding import pieces
 from samebits.data.text.tokenizer import Bytes
 from tests import needs
@@ -80,6 +81,32 @@ def test_labels_are_read_beside_tokens_of_the_json_type(tmp_path):
     assert prepared(path) == ([1, 2], [0, 1])
 
 
+@pytest.mark.parametrize("suffix", [".jsonl", ".parquet"])
+def test_each_of_several_fields_of_tokens_has_its_own_masks(tmp_path, suffix):
+    columns = {"input_ids": [[1, 2]], "labels": [[1, -100]], "special_tokens_mask": [[1, 0]]}
+    columns |= {"chosen_input_ids": [[3, 4, 0]], "chosen_attention_mask": [[1, 1, 0]]}
+    path = saved(tmp_path, suffix, chosen_labels=[[-100, 4, -100]], **columns)
+    assert prepared(path) == ([1, 2], [1, 0])
+    done = samebits.prepare(path, tmp_path / "chosen.npy", field="chosen_input_ids")
+    assert np.load(done.path).tolist() == [3, 4] and np.load(done.mask).tolist() == [False, True]
+
+
+def test_a_stored_run_still_passes_over_other_masks(tmp_path):
+    path = saved(tmp_path, ".jsonl", input_ids=[[1, 2]], label_mask=[[0, 1]])
+    (piece,) = pieces([path], Bytes(), "input_ids", new=False)
+    assert piece.targets.all()
+
+
+def test_datatroves_mask_is_not_ignored(tmp_path):
+    np.arange(99, dtype=np.uint16).tofile(tmp_path / "a.ds")
+    np.ones(99, bool).tofile(tmp_path / "a.ds.loss")
+    options = {"seq": 4, "vocab": 256, "dtype": "uint16"}
+    with pytest.raises(Refused, match=r"has the mask \S*a\.ds\.loss"):
+        require_sound_files([samebits.Tokens(tmp_path / "a.ds", **options)])
+    masked = samebits.Tokens(tmp_path / "a.ds", mask=tmp_path / "a.ds.loss", **options)
+    require_sound_files([masked])
+
+
 def test_a_stored_run_still_reads_quoted_tokens_as_text(tmp_path):
     path = saved(tmp_path, ".jsonl", input_ids=["1 2"])
     (piece,) = pieces([path], Bytes(), "input_ids", new=False)
@@ -104,6 +131,11 @@ def test_a_stored_run_still_reads_quoted_tokens_as_text(tmp_path):
         ({"attention_mask": [[1, 2]]}, "other values than 0 and 1"),
         ({"position_ids": [[0, 0]]}, "several documents"),
         ({"loss_mask": [[0, 1]]}, "'loss_mask', which samebits doesn't read"),
+        ({"label_mask": [[0, 1]]}, "'label_mask', which samebits doesn't read"),
+        ({"mask": [[0, 1]]}, "'mask', which samebits doesn't read"),
+        ({"response_mask": ["[0, 1]"]}, "in its field 'response_mask'. Save that as a list"),
+        ({"labels": ["\1\0\2\0"]}, "in its field 'labels'. Save that as a list"),
+        ({"input_ids": ["tensor([1, 2])"]}, "in its field 'input_ids'. Save that as a list"),
     ],
 )
 def test_what_could_be_misread_is_refused(tmp_path, suffix, columns, problem):

@@ -8,7 +8,7 @@ from typing import Any, BinaryIO
 from samebits.data import hub
 from samebits.data.bucket import File
 from samebits.data.text.json_records import Found, no_field
-from samebits.data.text.token_lists import BESIDE_TOKENS
+from samebits.data.text.token_lists import beside_tokens
 from samebits.errors import Refused
 from samebits.userfiles import opened
 
@@ -33,9 +33,12 @@ def rows(
                 raise no_field(str(path), name, names)
         main = schema.field(names.index(needed[0]))
         held = getattr(main.type, "value_type", None)
-        beside = BESIDE_TOKENS if held and arrow.types.is_integer(held) else optional
+        if new and held and arrow.types.is_dictionary(held):
+            held = held.value_type
+        of_tokens = list(beside_tokens(tuple(names), needed[0], new))
+        beside = of_tokens if held and arrow.types.is_integer(held) else optional
         if new and _is_json(main):  # Its values may be of any kind.
-            beside = (*BESIDE_TOKENS, *optional)
+            beside = (*of_tokens, *optional)
         return [name for name in names if name in (*needed, *beside)]
 
     batches: Iterator[Any]

@@ -230,7 +230,7 @@ def _fields(
                 continue
             if field and new:
                 require_unquoted(record, field, where)
-            if field and (given := tokens_in(record, field, where)):
+            if field and (given := tokens_in(record, field, where, new)):
                 if prompt_field:
                     raise Refused(f"{where} has tokens, which take labels and no --prompt-field.")
                 if len(given.tokens):

@@ -33,15 +33,14 @@ def looks_like_json(start: str) -> bool:
 class Lines(NamedTuple):
     """Whole lines, still to be decoded. For short ones that is most of the work of reading."""
 
-    path: File
+    path: str  # A bucket's file would take its folder's listing to each worker.
     first: int  # the number of the first
     text: str
 
     def records(self) -> Iterator[Found]:
-        path = str(self.path)
         for number, line in enumerate(io.StringIO(self.text), self.first):
             if text := _content(line):
-                where = f"{path}, line {number},"
+                where = f"{self.path}, line {number},"
                 yield _as_record(where, _decoded(text, where))
 
 
@@ -56,11 +55,11 @@ def records(file: TextIO, path: File) -> Iterator[Found | Lines]:
     while text:
         last = text.rfind("\n", 0, -1) + 1  # Only this line can be longer than a block.
         if len(text) - last > MAX_RECORD:
-            yield Lines(path, number, text[:last])
+            yield Lines(str(path), number, text[:last])
             number += text.count("\n", 0, last)
             limit = f"the limit of {MAX_RECORD >> 20} Mi characters"
             raise Refused(f"{path}, line {number}, is over {limit}.")
-        yield Lines(path, number, text)
+        yield Lines(str(path), number, text)
         number += text.count("\n")
         text = file.read(min(_BLOCK, MAX_RECORD)) + file.readline(MAX_RECORD + 1)
 

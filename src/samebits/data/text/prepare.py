@@ -18,9 +18,11 @@ from blake3 import blake3
 from numpy.lib import format as npy
 from numpy.typing import NDArray
 
+from samebits.data import parts
 from samebits.data.bucket import File, length_of, opened
 from samebits.data.formats import (
     PAIR_NOTE,
+    PART_NOTE,
     TOKENIZER_NOTE,
     Paths,
     documents_beside,
@@ -31,10 +33,8 @@ from samebits.data.outputs import destination, remains, whole_output
 from samebits.data.text.encoding import OtherKind, TokenPiece, joined, pieces
 from samebits.data.text.tokenizer import BYTES, Tokenizer, load_tokenizer, mark_of
 from samebits.errors import Refused
-from samebits.text import count
 
 MAX_SEQ = 1 << 24
-MOST_PARTS = 99_999
 _NAMED = 10  # of the bad lines that are skipped
 _OPEN_ROWS = 64  # that packing chooses among
 _Write = Callable[[NDArray[Any]], None]
@@ -87,7 +87,9 @@ def prepare(
     if seq is not None and not 1 <= seq <= MAX_SEQ:
         raise Refused(f"seq must be from 1 to {MAX_SEQ}, not {seq}.")
     every, main = find_anywhere(inputs), destination(out)
-    paths, main = _share(every, main, *part) if part else (every, main)
+    name = main.name
+    own = parts.checked(*part, every) if part else None
+    paths, main = (own.share(every), own.named(main)) if own else (every, main)
 
     def require_free(path: File) -> File:
         if path.exists() and _is_among(path, every):
@@ -103,6 +105,9 @@ def prepare(
         if isinstance(tokenizer, str | os.PathLike)
         else tokenizer
     )
+    if own:
+        options = name, mark_of(encoder), field or "text", prompt_field, seq, pack
+        own = own._replace(whole=parts.hash_of_whole(every, encoder.vocab, *options))
     total = sum(map(length_of, paths))
     problems: list[str] = []
     documents = tokens = cut = reported = skipped = of_other_kind = 0
@@ -148,8 +153,17 @@ def prepare(
             pair = PAIR_NOTE % hashed.hexdigest(8).encode() if mask and path != firsts else b"\n"
             return TOKENIZER_NOTE % mark + pair if mark and path == main else pair
 
+        more = PART_NOTE % own.note() if own else b""
         writers = [
-            stack.enter_context(_npy_writer(output.open(path), dtype, seq, partial(note, path)))
+            stack.enter_context(
+                _npy_writer(
+                    output.open(path),
+                    dtype,
+                    seq,
+                    partial(note, path),
+                    more if path == main else b"",
+                )
+            )
             if path
             else None
             for path, dtype in zip((main, mask, firsts), types, strict=True)
@@ -188,16 +202,6 @@ def _is_among(path: File, inputs: list[File]) -> bool:
     if not isinstance(path, Path):
         return path in inputs
     return any(path.samefile(each) for each in inputs if isinstance(each, Path))
-
-
-def _share(paths: list[File], out: File, number: int, parts: int) -> tuple[list[File], File]:
-    """The inputs and the output of one part. The parts' names sort as their inputs do."""
-    if not 1 <= number <= parts <= MOST_PARTS:
-        raise Refused(f"--part is I/N, with 1 <= I <= N <= {MOST_PARTS}, not {number}/{parts}.")
-    if parts > len(paths):
-        raise Refused(f"{count(len(paths), 'file')} can't make {parts} parts. Ask for fewer.")
-    own = paths[len(paths) * (number - 1) // parts : len(paths) * number // parts]
-    return own, out.with_name(f"{out.stem}-{number:05}-of-{parts:05}{out.suffix}")
 
 
 def _require_unshared(out: File, beside: File) -> None:
@@ -252,11 +256,11 @@ def _documents(stream: Iterable[TokenPiece], most: int) -> Iterator[TokenPiece]:
 
 @contextmanager
 def _npy_writer(
-    file: BinaryIO, dtype: np.dtype[Any], seq: int | None, note: Callable[[], bytes]
+    file: BinaryIO, dtype: np.dtype[Any], seq: int | None, note: Callable[[], bytes], more: bytes
 ) -> Iterator[_Write]:
     """Gives a function that appends values to the file, which is flat or has rows for `seq`.
 
-    The `note` takes the place of the last spaces of its header.
+    The `note` takes the place of the last spaces of its header, which grows to hold any `more`.
     """
     row_shape = (seq + 1,) if seq else ()
 
@@ -264,7 +268,10 @@ def _npy_writer(
         # NumPy pads a header so that its first axis can grow in place.
         header = {"descr": dtype.str, "fortran_order": False, "shape": (rows, *row_shape)}
         npy.write_array_header_1_0(plain := io.BytesIO(), header)
-        file.write(plain.getvalue()[: -len(note())] + note())
+        magic, text = plain.getvalue()[: npy.MAGIC_LEN], plain.getvalue()[npy.MAGIC_LEN + 2 :]
+        room = -(-len(more) // npy.ARRAY_ALIGN) * npy.ARRAY_ALIGN
+        text = text[: -len(note())] + more.rjust(room) + note()
+        file.write(magic + len(text).to_bytes(2, "little") + text)
 
     def append(values: NDArray[Any]) -> None:
         file.write(values.astype(dtype).data)

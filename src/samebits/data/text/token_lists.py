@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,7 +14,10 @@ _IGNORED = -100  # a label that is no target
 _TARGETS = ("completion_mask", "assistant_masks")
 # Tools disagree on whether the first is shifted. The others pack documents into one row.
 _UNREAD = ("loss_mask", "seq_lengths", "cu_seqlens")
-BESIDE_TOKENS = ("attention_mask", "labels", "position_ids", *_TARGETS, *_UNREAD)
+_KNOWN = ("attention_mask", "labels", "position_ids", *_TARGETS, *_UNREAD)
+# A tokenizer's `special_tokens_mask` says nothing of the targets.
+_MASK = re.compile(r"(?i)(?!special_tokens_mask)(.*_)?masks?|.*_labels")
+_IDS = "input_ids"
 _NUMBERS = re.compile(r"[-\[\]\s,.\d]+")
 
 
@@ -27,8 +31,29 @@ class TokenList(NamedTuple):
 def require_unquoted(record: Mapping[str, Any], field: str, where: str) -> None:
     """A CSV file turns lists into text, and text in a field for tokens would be tokenized again."""
     value = record.get(field)
-    if field.endswith(("ids", "tokens")) and isinstance(value, str) and _NUMBERS.fullmatch(value):
+    if not (field.lower().endswith(("ids", "tokens")) and isinstance(value, str) and value):
+        return
+    if field.lower().endswith("_ids") or "\0" in value or _NUMBERS.fullmatch(value):
         raise _no_list(where, field, value)
+
+
+@lru_cache(16)
+def beside_tokens(names: tuple[str, ...], field: str, new: bool) -> dict[str, str]:
+    """The fields that tell of the tokens in `field`, each with its role.
+
+    `chosen_labels` are the labels of `chosen_input_ids`. Stored runs read only the plain names.
+    """
+    if not new:
+        return {name: name for name in names if name in _KNOWN and name != field}
+    own = field.removesuffix(_IDS) if field.endswith(_IDS) else ""
+    prefixes = {own, *(name.removesuffix(_IDS) for name in names if name.endswith(_IDS))}
+    roles = {}
+    for name in names:
+        prefix = max(filter(name.startswith, prefixes), key=len, default=own)
+        role = name.removeprefix(own)
+        if name != field and prefix == own and (role in _KNOWN or _MASK.fullmatch(role)):
+            roles[name] = role
+    return roles
 
 
 def _no_list(where: str, name: str, value: object) -> Refused:
@@ -37,29 +62,32 @@ def _no_list(where: str, name: str, value: object) -> Refused:
 
 def _is_class(label: object) -> bool:
     """Of a whole document, as a classifier's data has it."""
-    return not (isinstance(label, str) and _NUMBERS.fullmatch(label) and not label.isdigit())
+    if not isinstance(label, str):
+        return True
+    return "\0" not in label and (label.isdigit() or not _NUMBERS.fullmatch(label))
 
 
-def tokens_in(record: Mapping[str, Any], field: str, where: str) -> TokenList | None:
+def tokens_in(record: Mapping[str, Any], field: str, where: str, new: bool) -> TokenList | None:
     """The record's tokens without any padding, if its `field` is a list of numbers."""
     value = record.get(field)
     if not (isinstance(value, list) and any(type(each) in (int, float) for each in value[:8])):
         return None
     tokens = _integers(record, field, where, len(value))
-    beside = []
-    for name in BESIDE_TOKENS:
-        if name == field or (other := record.get(name)) is None:
+    lists = {}
+    for name, role in beside_tokens(tuple(record), field, new).items():
+        if (other := record[name]) is None:
             continue
-        if isinstance(other, list):
-            beside.append(name)
-        elif name != "labels" or not _is_class(other):
+        if not isinstance(other, list):
+            if role.endswith("labels") and _is_class(other):
+                continue
             raise _no_list(where, name, other)
-    if unread := [name for name in _UNREAD if name in beside]:
-        raise Refused(
-            f"{where} has the field {unread[0]!r}, which samebits doesn't read. Give each document "
-            f"a row of its own, with labels that are {_IGNORED} where a token is no target."
-        )
-    lists = {name: _integers(record, name, where, len(tokens)) for name in beside}
+        if role in _UNREAD or role not in _KNOWN or role in lists:
+            raise Refused(
+                f"{where} has the field {name!r}, which samebits doesn't read. Give each document "
+                f"a row of its own, with labels that are {_IGNORED} where a token is no target, "
+                "and drop that field."
+            )
+        lists[role] = _integers(record, name, where, len(tokens))
     for name in lists.keys() & {"attention_mask", *_TARGETS}:
         if (lists[name] >> 1).any():
             raise Refused(f"{where} has other values than 0 and 1 in its field {name!r}.")

@@ -20,7 +20,7 @@ from samebits.data.downloads import folder_on_disk
 from samebits.data.text import built
 from samebits.data.text.byte_tokens import ByteTokens
 from samebits.data.text.chat import ChatTemplate, load_template
-from samebits.errors import Refused
+from samebits.errors import Refused, Unavailable, unless_absent
 
 BYTES = "bytes"
 # 4 gives transformers' tokens. The runs that began with the others need them to get theirs again:
@@ -96,6 +96,17 @@ def load_tokenizer(
     return PublishedTokenizer(path, settings_beside(path), rules, kept)
 
 
+def tokenizer_if_there(name: TokenizerName | None) -> Tokenizer | None:
+    """For the checks of token files, which need none. So a job may start without the hub."""
+    try:
+        with unless_absent():
+            return name and load_tokenizer(*name)
+    except Unavailable:
+        if name and hub.is_local(name.source, name.revision):
+            raise
+    return None
+
+
 def mark_of(tokenizer: Tokenizer) -> bytes | None:
     """Tells vocabularies apart by their ids for common pieces. Added tokens don't change it."""
     if isinstance(tokenizer, PublishedTokenizer):
@@ -165,6 +176,19 @@ class Bytes:
 
     def closing(self, text: str) -> tuple[str, tuple[int, ...]]:
         return _line_feed(text)
+
+
+class NoTokenizer(Bytes):
+    """For files that may hold tokens already. Any text in them gets the `refusal`."""
+
+    def __init__(self, vocab: int, refusal: Refused) -> None:
+        self.vocab, self._refusal = vocab, refusal
+
+    def encode(self, texts: Sequence[str], continued: Sequence[bool]) -> list[NDArray[Any]]:
+        raise self._refusal
+
+    def chat_template(self) -> ChatTemplate:
+        raise self._refusal
 
 
 class PublishedTokenizer:

@@ -8,12 +8,13 @@ import msgspec
 
 from samebits.config import Table
 from samebits.data import hub
+from samebits.data.bucket import file_at
 from samebits.data.table import tokenizer_of
 from samebits.data.text import built
 from samebits.data.text.tokenizer import BYTES, TokenizerName, find_tokenizer, settings_beside
-from samebits.errors import Refused
+from samebits.errors import Denied, Refused, unless_absent
 from samebits.sources import Sources
-from samebits.userfiles import opened, read_text
+from samebits.userfiles import address, opened, read_text
 
 _TEMPLATES = "{} templates"  # the key of their hash, beside that of a tokenizer's path
 # What saving a tokenizer again notes in its files, and no tokens here depend on.
@@ -33,10 +34,13 @@ class TokenizerChanged(Refused):
     """A tokenizer's files are not those that a run began with."""
 
 
-def tokenizer_hashes(sources: Sources) -> dict[str, str]:
-    """The hash of the tokenizer on disk that `sources` name, by its path, for a run to record."""
+def tokenizer_hashes(sources: Sources, is_new: bool = False) -> dict[str, str]:
+    """The hash of the tokenizer on disk that `sources` name, by its path, for a run to record.
+
+    Training on token files doesn't need the tokenizer, so only a new run must be able to look.
+    """
     named = tokenizer_of(sources)
-    with suppress(Refused):  # Training on token files doesn't need it.
+    with unless_absent() if is_new else suppress(Refused):
         if named and (found := _hashes(named)):
             hashes = {str(named.source): found.without_notes}
             if templates := _templates_hash(named):  # Token files may be chats too.
@@ -60,14 +64,17 @@ def lost_tokenizer(sources: Sources, surely: bool = False) -> str | None:
 
     A model's folder may never have had one. With `surely`, it counts only if the run saw one there.
     """
-    if (named := tokenizer_of(sources)) is None or not os.path.isabs(named.source):
+    if (named := tokenizer_of(sources)) is None:
         return None
-    place = os.fspath(named.source)
+    if not (os.path.isabs(place := os.fspath(named.source)) or address(place)):
+        return None
     was_there = place in sources.tokenizer_hashes or named.kept
-    if not os.path.exists(place):
+    if not ((found := file_at(place)).exists() or found.is_dir()):
         return place if was_there or not surely else None
     try:
         unchanged_tokenizer(sources)
+    except Denied:
+        raise
     except Refused:
         return place
     return place if was_there and not find_tokenizer(place).exists() else None

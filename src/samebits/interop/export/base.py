@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Mapping
-from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +9,7 @@ import numpy as np
 from samebits import models
 from samebits.config import Table
 from samebits.data import hub
-from samebits.errors import Refused
+from samebits.errors import Denied, Refused, unless_absent
 from samebits.interop.export.built_in import built_in_model
 from samebits.interop.hf.common import SPECIAL_TOKENS
 from samebits.interop.hf.folder import CONFIG
@@ -106,6 +105,8 @@ def _changed_settings(trained: Trained, origin: Table, commit: str | None) -> Ta
             if trained.sources.adapter_base:  # Its model came from elsewhere.
                 theirs |= _rope_keys(theirs)
                 ours = _plain_settings(config | _rope_keys(config), theirs) | origin
+    except Denied:
+        raise
     except Refused:
         pass
     if theirs.get(_PADDING) is None:  # Such a base asks for one when it gets several rows.
@@ -136,14 +137,14 @@ def _plain_settings(config: Table, published: Table) -> Table:
 
 
 def _replaced(trained: Trained, origin: Table) -> str | None:
-    """A frozen tensor that has other values in the base's folder, unless that can't be read."""
+    """A frozen tensor that has other values in the base's folder, unless that is gone."""
     trainable = {info.name for info in trained.graph.parameters if info.trainable}
-    with suppress(Refused):
+    with unless_absent():
         if not trained.starting:
             return _other_parameter(trained, models.from_table(origin, Path())[1])
         places, held = source_places(trained), trained.sources.adapter_held
         changed = {places[name].tensor for name in trainable & places.keys()}.union(held)
-        theirs = from_files(Path(origin["pretrained"])).arrays()
+        theirs = from_files(hub.fetch(origin["pretrained"], ["*.safetensors", "*.json"])).arrays()
         for name, ours in tensors_at(trained, places).items():
             # A base without a head lacks the first part of each name.
             found = theirs.get(name, theirs.get(name.partition(".")[2]))
@@ -157,7 +158,7 @@ def _replaced(trained: Trained, origin: Table) -> str | None:
 def _from_another_model(trained: Trained, origin: Table) -> str | None:
     """A frozen parameter of the exported part that the base can't be shown to have."""
     found, theirs = built_in_model(trained), None
-    with suppress(Refused):
+    with unless_absent():
         keys = {key: value for key, value in origin.items() if key != "beside"}
         theirs = models.from_table(keys, Path())[1]
     for info in trained.graph.parameters:
@@ -189,6 +190,8 @@ def _other_weights(trained: Trained, origin: Table) -> str | None:
         weights = trained.starting or models.from_table(origin, Path())[1]
         if name := _other_parameter(trained, weights):
             return f"its frozen {name} is not that of {origin['pretrained']}."
+    except Denied:
+        raise
     except Refused as refusal:
         return f"its frozen weights can't be compared with the base's. {refusal}"
     return None

@@ -16,7 +16,7 @@ from samebits.data.bucket import File, file_at
 from samebits.data.links import LinkOutside
 from samebits.data.outputs import whole_output
 from samebits.data.text.tokenizer import BYTES, TokenizerName, load_tokenizer
-from samebits.errors import Refused
+from samebits.errors import Denied, Refused, unless_absent
 from samebits.interop.export.base import base_keys
 from samebits.interop.export.class_names import NamedClass, named_class
 from samebits.interop.export.contents import EDITION, ExportContents, contents_of
@@ -265,7 +265,7 @@ def _tokenizer_files(
         lacking = lacking_generation(trained.sources, load_tokenizer(*named))
         return beside._replace(files=folder.with_given_tokens(beside.files, lacking))
     except Refused as error:
-        if chosen or isinstance(error, LinkOutside):
+        if chosen or isinstance(error, LinkOutside | Denied):
             raise
         notes.append(f"The tokenizer is left out. {error}")
         return None
@@ -277,7 +277,7 @@ def _processor_files(trained: Trained, config: Table, notes: list[str]) -> dict[
     if not (is_read or config.keys() & {"vision_config", "audio_config", "image_size"}):
         return {}
     origin = trained.sources.adapter_base or trained.sources.model
-    with suppress(Refused):
+    with unless_absent():
         if source := published_folder(origin, folder.PROCESSOR_FILES):
             return folder.processor_files(source)
     notes.append("It has no processor for images or sound. Save the base model's beside it.")
@@ -294,6 +294,8 @@ def _describe(
         positions = inherited_length(trained.sources)
         if source := published_folder(trained.sources.model):
             original = hub.read_json(source / folder.CONFIG)
+    except Denied:
+        raise
     except Refused as error:
         if not trained.sources.context_length:
             notes.append(f"The published model's context length is left out. {error}")

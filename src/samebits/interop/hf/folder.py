@@ -19,9 +19,9 @@ from samebits.data.text.tokenizer import (
     find_tokenizer,
     settings_beside,
 )
-from samebits.errors import Refused
+from samebits.errors import Refused, unless_absent
 from samebits.interop.hf.common import SPECIAL_TOKENS
-from samebits.userfiles import expanded, opened
+from samebits.userfiles import address, expanded, opened
 
 CONFIG = "config.json"
 ADAPTER_CONFIG, ADAPTER_WEIGHTS = "adapter_config.json", "adapter_model.safetensors"
@@ -186,6 +186,9 @@ def is_byte_tokenizer(source: str) -> bool:
     if source == BYTES:
         return True
     path = Path(source, "tokenizer.json")
+    if address(source):
+        with unless_absent():
+            path = hub.fetch(source, [path.name]) / path.name
     return path.is_file() and _content(path) == _byte_tokenizer()[path.name]
 
 

@@ -25,8 +25,8 @@ from samebits.data.text.tokenizer import (
     find_tokenizer,
     load_tokenizer,
 )
-from samebits.data.text.tokenizer_hashes import own_tokenizer
-from samebits.errors import Refused, SamebitsError, Unavailable
+from samebits.data.text.tokenizer_hashes import own_tokenizer, tokenizer_hashes
+from samebits.errors import Refused, SamebitsError, Unavailable, unless_absent
 from samebits.graph.graph import Graph
 from samebits.interop.hf.folder import CONFIG, PROVENANCE, is_byte_tokenizer
 from samebits.interop.hf.settings import positions_in, text_settings, with_positions
@@ -87,18 +87,32 @@ def inherited(sources: Sources, *handed_on: Sources) -> Sources:
     return replace(keys, tokenizer=nearest.tokenizer, tokenizer_hashes=hashes)
 
 
-def base_generation(origin: Table) -> Table:
-    """How a published model generates, since another tokenizer may not say."""
+def base_generation(origin: Table, is_new: bool = False) -> Table:
+    """How a published model generates, since another tokenizer may not say.
+
+    A run that has begun needs no hub, and has its record. So only a new one waits for the hub.
+    """
     if not (base := tokenizer_of(Sources(model=origin))):
         return {}
-    with suppress(SamebitsError):
-        folder = hub.fetch(base.source, [_GENERATION_FILE], base.revision)
-        require_inside(folder, [folder / _GENERATION_FILE])
-        keys = hub.read_json(folder / _GENERATION_FILE)
-        ids, added = as_list(keys.get("eos_token_id")), _added_tokens(load_tokenizer(*base))
-        options = {key: value for key, value in keys.items() if not key.endswith("_token_id")}
-        return options | {_ENDS: [text for text in added if added[text] in ids]}
+    try:
+        with unless_absent():
+            folder = hub.fetch(base.source, [_GENERATION_FILE], base.revision)
+            require_inside(folder, [folder / _GENERATION_FILE])
+            keys = hub.read_json(folder / _GENERATION_FILE)
+            ids, added = as_list(keys.get("eos_token_id")), _added_tokens(load_tokenizer(*base))
+            options = {key: value for key, value in keys.items() if not key.endswith("_token_id")}
+            return options | {_ENDS: [text for text in added if added[text] in ids]}
+    except Unavailable:
+        if hub.is_local(base.source, base.revision) or (is_new and not hub.is_offline()):
+            raise
     return {}
+
+
+def for_a_new_run(sources: Sources) -> Sources:
+    """What a failure to read may have kept out of `sources`, which would then lack it for good."""
+    generation = sources.generation or base_generation(sources.model, is_new=True)
+    hashes = tokenizer_hashes(sources, is_new=True) | sources.tokenizer_hashes
+    return Sources(generation=generation, tokenizer_hashes=hashes)
 
 
 def lacking_generation(sources: Sources, tokenizer: object) -> Table:
