@@ -33,6 +33,7 @@ class Sources(Struct, frozen=True, omit_defaults=True, kw_only=True):
     row_samples: dict[str, str] = {}  # hashes of some rows of each class that states a fingerprint
     callers_rows: list[str] | None = None  # the datasets that are read as release 0.3.0 read all
     tokenizer_hashes: dict[str, str] = {}  # of a tokenizer on disk and its templates, by path
+    token_mark: str | None = None  # the tokenizer that its token files, or its parent's, note
 
     # A fork
     trained_before: list[Table] | None = None  # each `Corpus` that its ancestors trained on

@@ -14,6 +14,7 @@ from typing import BinaryIO
 
 from samebits.errors import Denied, Refused, Unavailable
 
+_ABSENT = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP)
 # What a network file system or a strained machine gives, and may not give the next time.
 _NO_SYNC = (errno.EINVAL, errno.ENOTSUP, errno.EACCES)  # Not every folder can be synced or read.
 _PASSING = frozenset(
@@ -57,6 +58,17 @@ def reading(path: object) -> Iterator[None]:
 def opened(path: Path) -> Iterator[BinaryIO]:
     with reading(path), path.open("rb") as file:
         yield file
+
+
+def mode_of(path: Path, follow: bool = True) -> int | None:
+    """None only if there is no such file. From Python 3.14 on, pathlib says so after any error."""
+    with reading(path):
+        try:
+            return path.stat(follow_symlinks=follow).st_mode
+        except OSError as error:
+            if error.errno not in _ABSENT:
+                raise
+    return None
 
 
 def outage(error: BaseException) -> Unavailable | None:

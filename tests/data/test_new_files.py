@@ -307,3 +307,34 @@ def test_files_of_two_tokenizers_are_refused_although_the_job_names_none():
         samebits.prepare("a.txt", f"{name}.npy", tokenizer=name)
     mixed = config('kind = "tokens", files = ["own.npy", "bytes.npy"]')
     require_only_new_runs_refused(load(mixed, ["model.vocab=512"])[0], "different tokenizers")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("way", ["eval", "restart", "amend", "fork", "weights"])
+def test_a_run_that_names_no_tokenizer_knows_its_files_mark(way):
+    tokenizers.byte_level(Path("own"))
+    for number, name in enumerate(["train", "same", "other"]):
+        lines = (json.dumps({"text": f"{name} {number}{x} " * 9}) for x in range(9))
+        Path("a.jsonl").write_text("\n".join(lines))
+        samebits.prepare("a.jsonl", f"{name}.npy", tokenizer="bytes" if name == "other" else "own")
+    path, keys = config('files = "train.npy"'), {"model.vocab": 512}
+    samebits.train_reference(path, "run", until=1, overrides=keys)
+
+    def take(file):
+        new = keys | {"data.files": file}
+        if way == "eval":
+            samebits.evaluate("run", file, ranks=1)
+        elif way == "restart":
+            samebits.train_reference(path, "run", until=2, overrides=keys | {"data.held_out": file})
+        elif way == "amend":
+            samebits.amend("run", {"data.files": file})
+        elif way == "fork":
+            samebits.fork("run", path, "child", overrides=new)
+        else:
+            samebits.train_reference(
+                path, "next", until=1, overrides=new | {"model.weights": "run"}
+            )
+
+    with pytest.raises(Refused, match=r"other.npy .*prepared with (another|different) tokenizer"):
+        take("other.npy")
+    take("same.npy")

@@ -329,6 +329,11 @@ def opened(file: File) -> AbstractContextManager[BinaryIO]:
     return io.BufferedReader(_Reader(file)) if isinstance(file, Remote) else userfiles.opened(file)
 
 
+def exists(file: File) -> bool:
+    """For a file whose absence would change a result. A failure to look is raised."""
+    return file.exists() if isinstance(file, Remote) else userfiles.mode_of(file) is not None
+
+
 def length_of(file: File) -> int:
     with userfiles.reading(file):
         return file.size() if isinstance(file, Remote) else file.stat().st_size

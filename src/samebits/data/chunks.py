@@ -5,9 +5,11 @@ fingerprint without reading the files, and still never uses a byte that differs 
 """
 
 import mmap
+import os
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import accumulate
 from typing import Any, BinaryIO, NamedTuple
 
@@ -19,6 +21,7 @@ from samebits.data.memo import Memo as Memo
 from samebits.data.memo import keep_another, recall_all, work_together
 from samebits.data.memo import memo_for as memo_for
 from samebits.errors import Refused
+from samebits.userfiles import reading
 
 CHUNK = 1 << 16
 HASH = 16
@@ -55,6 +58,7 @@ class CheckedFiles:
         self.extents = tuple(extents)
         self._first_chunk = [0, *accumulate(-(-extent.size // CHUNK) for extent in extents)]
         self._hashes: bytes | None = None
+        self._stamps = [_stamp(extent.path) for extent in extents]  # when their headers were read
         self._recalled = False  # whether the hashes are a memo's guess
         self._maps: dict[int, mmap.mmap] = {}
         self.remote = any(isinstance(extent.path, Remote) for extent in extents)
@@ -129,11 +133,20 @@ class CheckedFiles:
         if mapped is None or _file_size(mapped) < extent.offset + extent.size:
             with opened(extent.path) as file:
                 _check_length(extent, file)
+                self._require_as_opened(index, file)
                 mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
             if len(self._maps) >= _MOST_MAPS:
                 self._maps = {}
             self._maps[index] = mapped
         return mapped
+
+    def _require_as_opened(self, index: int, file: BinaryIO) -> None:
+        """Until there are hashes, another file under the name would be read by the old header."""
+        if self._hashes is None and _stamp(file.fileno()) != self._stamps[index]:
+            raise Refused(
+                f"{self.extents[index].path} has changed since it was opened. Open it again, or "
+                "run the command again."
+            )
 
     def _remembered(self, memo: Memo, inspect: Inspect | None, checked: str) -> bytes:
         # The key holds no path or time, so a copy of the data on another host finds the hashes.
@@ -195,7 +208,9 @@ class CheckedFiles:
     def _hash_pieces(self, pieces: Sequence[_Piece], inspect: Inspect | None) -> bytes:
         def hash_piece(piece: _Piece) -> bytes:
             index, start, size = piece
-            data = memoryview(_load(self.extents[index], start, size))
+            data = memoryview(
+                _load(self.extents[index], start, size, partial(self._require_as_opened, index))
+            )
             if inspect:
                 inspect(index, start, data)
             return b"".join(_hash_chunks(data))
@@ -250,6 +265,15 @@ def _version(extent: Extent) -> str | None:
     return None
 
 
+def _stamp(file: File | int) -> tuple[int, int] | None:
+    """What changes when a file on a disk is written."""
+    if isinstance(file, Remote):
+        return None
+    with reading(file):
+        status = os.stat(file)
+    return status.st_size, status.st_mtime_ns
+
+
 def _whole(extent: Extent, fetched: bytes, size: int) -> bytes:
     if len(fetched) < size:
         raise Refused(
@@ -259,14 +283,18 @@ def _whole(extent: Extent, fetched: bytes, size: int) -> bytes:
     return fetched
 
 
-def _load(extent: Extent, start: int, size: int) -> bytes:
+def _load(
+    extent: Extent, start: int, size: int, check: Callable[[BinaryIO], None] = lambda file: None
+) -> bytes:
     if isinstance(extent.path, Remote):
         start += extent.offset
         return _whole(extent, extent.path.read_patiently(start, start + size), size)
     with opened(extent.path) as file:
         _check_length(extent, file)
         file.seek(extent.offset + start)
-        return file.read(size)
+        data = file.read(size)
+        check(file)
+        return data
 
 
 def _check_length(extent: Extent, file: BinaryIO) -> None:

@@ -18,7 +18,12 @@ from samebits.system import local_disk
 
 _PIECE = 8 << 20
 _THREADS = 8
+_NOTE = 4096  # bytes, at most
 _STALLED = 20  # seconds without a piece, after which a download is no longer waited for
+
+
+class _Overtaken(Exception):
+    """Another process has made the same copy meanwhile, and may be reading it."""
 
 
 @contextmanager
@@ -73,15 +78,20 @@ def _cached(file: Remote) -> Path:
     def versions(status: os.stat_result) -> bytes:
         return f"{version} {status.st_size} {status.st_mtime_ns}".encode()
 
+    def is_current() -> bool:
+        found = os.pread(noted.fileno(), _NOTE, 0)
+        return bool(version and copy.exists() and found == versions(copy.stat()))
+
     note.parent.mkdir(parents=True, exist_ok=True)
-    with note.open("a+b") as noted:
+    with note.open("a+b") as noted, suppress(_Overtaken):
         _wait_for_another(noted)
-        noted.seek(0)
-        if not (version and copy.exists() and noted.read() == versions(copy.stat())):
+        if not is_current():
             with userfiles.written(copy) as written:
-                _download(file, written, note.touch)
+                _download(file, written, lambda: os.utime(noted.fileno()))
                 os.fsync(written.fileno())  # NFS sets the time when the bytes arrive.
                 own = versions(os.fstat(written.fileno()))
+                if is_current():
+                    raise _Overtaken
             noted.truncate(0)
             noted.write(own)
     return copy

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from samebits.data import bucket
 from samebits.data.bare import is_printable, require_only_tokens
-from samebits.data.bucket import File, Remote, opened, size_of
+from samebits.data.bucket import File, Remote, exists, opened, size_of
 from samebits.data.chunks import Extent
 from samebits.data.patterns import matching_on_disk
 from samebits.data.signatures import other_format
@@ -133,7 +133,7 @@ def listed(patterns: Paths) -> list[str]:
 
 def identity(path: File) -> object:
     """What is equal for all the names of a file. A Megatron pair is its tokens."""
-    if path.suffix == ".idx" and path.with_suffix(".bin").exists():
+    if path.suffix == ".idx" and exists(path.with_suffix(".bin")):
         path = path.with_suffix(".bin")
     if isinstance(path, Remote):
         return path
@@ -166,7 +166,7 @@ def documents_beside(path: SomeFile) -> SomeFile:
 def found_beside(path: File, name_for: Callable[[File], File]) -> File | None:
     """A token file's mask or boundaries: beside it, or beside the file that it is a link to."""
     homes = [path, path.resolve()] if isinstance(path, Path) else [path]
-    return next((name_for(home) for home in homes if name_for(home).exists()), None)
+    return next((name_for(home) for home in homes if exists(name_for(home))), None)
 
 
 def open_all(paths: Sequence[File], bare: str | None) -> list[ArrayFile]:
@@ -183,7 +183,7 @@ def open_tokens(path: File, bare: str | None) -> ArrayFile:
         return open_npy(path)
     if head.startswith(_MEGATRON_MAGIC):
         return _megatron(path, path.with_suffix(".bin"))
-    if path.suffix == ".bin" and path.with_suffix(".idx").exists():
+    if path.suffix == ".bin" and exists(path.with_suffix(".idx")):
         return _megatron(path.with_suffix(".idx"), path)
     if int.from_bytes(head[:4], "little") in _LLMC:
         return _llmc(path, head, size)

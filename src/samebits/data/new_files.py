@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from samebits.data.bare import require_only_tokens
 from samebits.data.bucket import File
@@ -24,6 +25,7 @@ from samebits.data.formats import (
 from samebits.data.held_out_leaks import ranges_of
 from samebits.data.masks import require_own_masks
 from samebits.data.parts import require_whole_sets
+from samebits.data.patterns import require_each_once
 from samebits.data.separators import require_end_tokens
 from samebits.data.table import tokenizer_of
 from samebits.data.text.tokenizer import BYTES, Tokenizer, mark_of, tokenizer_if_there
@@ -48,31 +50,34 @@ def require_sound_files(
     files = [each for each in (*wholes, *spared) if isinstance(each, Tokens)]
     had = {path for whole in spared for path in whole.paths}
     for whole in new:
+        require_each_once(path for path in whole.paths if path not in had)
         if isinstance(whole, Tokens):
             require_whole_sets(whole.arrays, whole.absent_parts, had)
             _require_sound(whole)
             _require_stated_type(whole, files)
     if sources is not None:
-        require_the_jobs_tokens(new, sources)
+        kept = sources.token_mark or token_mark(spared)
+        require_the_jobs_tokens(new, replace(sources, token_mark=kept))
         require_end_tokens(new, sources)
 
 
 def require_the_jobs_tokens(datasets: Iterable[Dataset], sources: Sources) -> None:
-    require_own_tokens(datasets, partial(_tokenizer, sources), "set data.tokenizer to")
+    require_own_tokens(
+        datasets, partial(_tokenizer, sources), "set data.tokenizer to", sources.token_mark
+    )
 
 
 def require_own_tokens(
     datasets: Iterable[Dataset],
     tokenizer: Callable[[], Tokenizer | Refused | None],
     how_to_name: str,
+    trained_mark: str | None,
 ) -> None:
     """Refuses a file that `prepare` made with another vocabulary than the model's `tokenizer`.
 
-    If that isn't known, the files must agree with each other.
+    If that isn't known, the files must agree with each other, and with those it trained on.
     """
-    wholes = (whole for dataset in datasets for whole, _ in ranges_of(dataset))
-    arrays = (array for whole in wholes if isinstance(whole, Tokens) for array in whole.arrays)
-    marked = {array.tokenizer_mark: array.extent.path for array in arrays if array.tokenizer_mark}
+    marked = _marked(datasets)
     known = tokenizer() if marked else None
     if known is None or isinstance(known, Refused):  # Token files need no tokenizer.
         if len(marked) > 1:
@@ -81,6 +86,13 @@ def require_own_tokens(
                 f"{one} and {other} were prepared with different tokenizers, so a token means "
                 "another thing in each. Prepare them with the same --tokenizer."
             )
+        for mark, path in marked.items():
+            if trained_mark not in (mark.decode(), None):
+                raise Refused(
+                    f"{path} was prepared with another tokenizer than the files that the model "
+                    f"trained on. Prepare it again with that --tokenizer, or {how_to_name} the "
+                    "one that made it."
+                )
         return
     for mark, path in marked.items():
         if mark_of(known) not in (mark, None):
@@ -90,6 +102,18 @@ def require_own_tokens(
                 f"Prepare it again with the model's --tokenizer, or {how_to_name} the one that "
                 "made it."
             )
+
+
+def token_mark(datasets: Iterable[Dataset]) -> str | None:
+    """The mark of the tokenizer that these files were prepared with, if they note just one."""
+    marks = list(_marked(datasets))
+    return marks[0].decode() if len(marks) == 1 else None
+
+
+def _marked(datasets: Iterable[Dataset]) -> dict[bytes, File]:
+    wholes = (whole for dataset in datasets for whole, _ in ranges_of(dataset))
+    arrays = (array for whole in wholes if isinstance(whole, Tokens) for array in whole.arrays)
+    return {array.tokenizer_mark: array.extent.path for array in arrays if array.tokenizer_mark}
 
 
 def _tokenizer(sources: Sources) -> Tokenizer | None:

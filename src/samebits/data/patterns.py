@@ -7,23 +7,23 @@ import fnmatch
 import glob
 import os
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
 from pathlib import Path
 
-from samebits.data.bucket import File, OnFolder
+from samebits.data.bucket import File, OnFolder, exists
 from samebits.errors import Refused
-from samebits.userfiles import reading
+from samebits.userfiles import mode_of, reading
 
 
 def matching_on_disk(pattern: str, base: Path, on_folder: OnFolder) -> Sequence[File]:
     path = (base / pattern).absolute()
-    with reading(path):
-        if path.is_dir():
+    if (mode := mode_of(path)) is not None:
+        if stat.S_ISDIR(mode):
             raise Refused(f"{path} is a folder. Name the files in it, as in {path / '*'}.")
-        if path.exists():
-            return [path]
-        if Path(f"{path}.idx").exists():
-            return [Path(f"{path}.bin")]
+        return [path]
+    if exists(Path(f"{path}.idx")):
+        return [Path(f"{path}.bin")]
     parts = Path(pattern).parts
     if parts[-1:] == ("**",):
         parts = (*parts, "*")
@@ -31,13 +31,23 @@ def matching_on_disk(pattern: str, base: Path, on_folder: OnFolder) -> Sequence[
     return sorted(set(_walk(base.absolute(), parts, on_folder)), key=str)
 
 
+def require_each_once(paths: Iterable[File]) -> None:
+    """Refuses a file that a link to its folder gives a second name. One name may be repeated."""
+    real = cache(os.path.realpath)
+    firsts: dict[tuple[str, str], Path] = {}
+    for path in (each for each in paths if isinstance(each, Path)):
+        if (first := firsts.setdefault((real(path.parent), path.name), path)) != path:
+            raise Refused(
+                f"{first} and {path} are one file, which would be read twice. Narrow the pattern."
+            )
+
+
 def _walk(path: Path, parts: Sequence[str], on_folder: OnFolder) -> Iterator[Path]:
     with reading(path):
-        if not (path.is_symlink() or path.exists()):
-            return
-        if not path.exists():
+        if (mode := mode_of(path)) is None:
+            if mode_of(path, follow=False) is None:
+                return
             raise Refused(f"{path} is a link that leads nowhere. Restore its target, or remove it.")
-        mode = path.stat().st_mode
         if not parts:
             if stat.S_ISREG(mode):
                 yield path

@@ -38,7 +38,7 @@ from samebits.data.held_out_leaks import (
 )
 from samebits.data.idle_keys import require_keys_read
 from samebits.data.memo import Memo
-from samebits.data.new_files import require_boundaries_read, require_sound_files
+from samebits.data.new_files import require_boundaries_read, require_sound_files, token_mark
 from samebits.data.recorded import RecordedSource, sources_of
 from samebits.data.shared_tokens import require_other_tokens
 from samebits.data.shares import with_a_weight
@@ -78,7 +78,8 @@ def with_samples(
     old = [each for each in sources if each.seal() in inherited]
     require_keys_read(job.sources, earlier or Sources())
     old_sets = [each for each in _held_out_sets(job) if each not in held_out]
-    require_sound_files([*sources, *held_out], [*old, *old_sets], job.sources)
+    recorded = job.sources | Sources(token_mark=earlier.token_mark if earlier else None)
+    require_sound_files([*sources, *held_out], [*old, *old_sets], recorded)
     require_boundaries_read(job.data, held_out)
     batches = job.other_batches.span if job.other_batches else None
     samples = samples_of(files)
@@ -86,7 +87,7 @@ def with_samples(
     require_no_copies(job.data, samples, _held_out_sets(job), job.sources.files_of_named_sets)
     require_other_tokens(job.data, _held_out_sets(job), memo, () if held_out else old)
     samples |= token_samples_of(job.data)
-    recorded = job.sources
+    recorded |= Sources(token_mark=token_mark(sources))
     if earlier is None:
         recorded |= lineage.for_a_new_run(recorded)
     return recorded | Sources(batches=batches, callers_rows=callers_rows(job), samples=samples)

@@ -145,7 +145,12 @@ def evaluate(
         if data is not None:
             dataset.seal()
             require_sound_files([dataset])
-            require_own_tokens([dataset], runner.read_tokenizer, "name with --tokenizer")
+            require_own_tokens(
+                [dataset],
+                runner.read_tokenizer,
+                "name with --tokenizer",
+                trained.sources.token_mark,
+            )
         score = _score(runner, dataset, name, rows, term, on_progress, own=data is None)
     named = _own_sets(trained, seq) if data is None else {}
     sets = {

@@ -77,8 +77,10 @@ def with_inherited(
     ):
         keys = replace(keys, context_length=own)  # The user has set it.
     tables = (graph.nodes[x.inputs[1]].name for x in graph.nodes if x.op == "embedding")
-    if "vocab" in origin and any(map(weights.lacks, tables)):
-        keys = replace(keys, tokenizer={})  # It lacks the added tokens.
+    if any(map(weights.lacks, tables)):
+        keys = replace(keys, token_mark=None)  # New embeddings may be for other tokens.
+        if "vocab" in origin:
+            keys = replace(keys, tokenizer={})  # It lacks the added tokens.
     return sources | keys | Sources(generation=lineage.base_generation(origin))
 
 

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from samebits.config import Table
 from samebits.data import hub
+from samebits.data.bucket import exists
 from samebits.interop.hf.folder import CONFIG, PROVENANCE
 from samebits.interop.hf.load import WEIGHTS, link_outside, weight_files
 from samebits.models.arrays import QUANTIZED, FromArrays
@@ -23,7 +24,7 @@ def from_files(path: Path) -> FromArrays:
     weights.by_any_holder = exported and "edition" not in provenance
     if path.is_dir():
         weights.flaw = link_outside(path)
-    if (path / CONFIG).exists() and hub.read_json(path / CONFIG).get("quantization_config"):
+    if exists(path / CONFIG) and hub.read_json(path / CONFIG).get("quantization_config"):
         weights.flaw = QUANTIZED.format(f"{path / CONFIG} has a quantization_config")
     return weights
 
@@ -48,7 +49,7 @@ def _transposed(array: LazyArray) -> LazyArray:
 
 
 def _provenance(folder: Path) -> Table:
-    return hub.read_json(folder / PROVENANCE) if (folder / PROVENANCE).exists() else {}
+    return hub.read_json(folder / PROVENANCE) if exists(folder / PROVENANCE) else {}
 
 
 def _by_inputs(folder: Path, file: Path) -> list[str]:

@@ -12,6 +12,7 @@ from typing import Any, NoReturn
 from samebits.compat import vocabulary
 from samebits.config import Table
 from samebits.data import hub
+from samebits.data.bucket import exists
 from samebits.data.links import require_inside
 from samebits.data.text.marks import CLOSE, OPEN, MarkedValue
 from samebits.data.text.messages import ROLES, Chat, Messages, Structured, is_context, normalised
@@ -186,7 +187,7 @@ def load_template(
     if isinstance(given, list):
         templates = {str(t.get("name")): t.get("template") for t in given if isinstance(t, dict)}
     files = {path.stem: path for path in folder.glob("additional_chat_templates/*.jinja")}
-    if (folder / "chat_template.jinja").exists():
+    if exists(folder / "chat_template.jinja"):
         files["default"] = folder / "chat_template.jinja"
     require_inside(folder, files.values())
     if files:

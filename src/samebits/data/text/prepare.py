@@ -30,6 +30,7 @@ from samebits.data.formats import (
     mask_beside,
 )
 from samebits.data.outputs import destination, remains, whole_output
+from samebits.data.patterns import require_each_once
 from samebits.data.text.encoding import OtherKind, TokenPiece, joined, pieces
 from samebits.data.text.tokenizer import BYTES, Tokenizer, load_tokenizer, mark_of
 from samebits.errors import Refused
@@ -87,6 +88,7 @@ def prepare(
     if seq is not None and not 1 <= seq <= MAX_SEQ:
         raise Refused(f"seq must be from 1 to {MAX_SEQ}, not {seq}.")
     every, main = find_anywhere(inputs), destination(out)
+    require_each_once(every)
     name = main.name
     own = parts.checked(*part, every) if part else None
     paths, main = (own.share(every), own.named(main)) if own else (every, main)

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from samebits.compat import vocabulary
 from samebits.config import Table
 from samebits.data import hub
-from samebits.data.bucket import file_at
+from samebits.data.bucket import exists, file_at
 from samebits.data.downloads import folder_on_disk
 from samebits.data.text import built
 from samebits.data.text.byte_tokens import ByteTokens
@@ -131,7 +131,7 @@ def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) 
 def settings_beside(path: Path) -> dict[str, Table]:
     """The JSON files that say how to use the `tokenizer.json` at `path`, by name."""
     paths = map(path.with_name, _SETTINGS)
-    return {path.name: hub.read_json(path) for path in paths if path.exists()}
+    return {path.name: hub.read_json(path) for path in paths if exists(path)}
 
 
 def as_list(ids: object) -> list[object]:

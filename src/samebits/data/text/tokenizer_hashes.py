@@ -8,7 +8,7 @@ import msgspec
 
 from samebits.config import Table
 from samebits.data import hub
-from samebits.data.bucket import file_at
+from samebits.data.bucket import exists, file_at
 from samebits.data.table import tokenizer_of
 from samebits.data.text import built
 from samebits.data.text.tokenizer import BYTES, TokenizerName, find_tokenizer, settings_beside
@@ -113,7 +113,7 @@ def _hashes(named: TokenizerName) -> _Hashes | None:
     if named.source == BYTES or not hub.is_local(named.source, named.revision):
         return None
     path = find_tokenizer(named.source)
-    if not path.exists():
+    if not exists(path):
         return None
     with opened(path) as file:
         content, files = file.read(), settings_beside(path)

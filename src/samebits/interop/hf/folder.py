@@ -9,6 +9,7 @@ import msgspec
 from samebits.compat import vocabulary
 from samebits.config import Table
 from samebits.data import hub
+from samebits.data.bucket import exists
 from samebits.data.links import require_inside
 from samebits.data.text.tokenizer import (
     BYTES,
@@ -102,7 +103,7 @@ def tokenizer_files(named: TokenizerName, model_type: str, vocab: int) -> Tokeni
 
 
 def processor_files(folder: Path) -> dict[str, bytes]:
-    paths = [folder / name for name in PROCESSOR_FILES if (folder / name).exists()]
+    paths = [folder / name for name in PROCESSOR_FILES if exists(folder / name)]
     require_inside(folder, paths)
     return {path.name: _content(path) for path in paths}
 

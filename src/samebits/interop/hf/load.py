@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from samebits import nn
 from samebits.config import Table
 from samebits.data import Memo, hub
+from samebits.data.bucket import exists
 from samebits.data.chunks import CheckedFiles, fingerprint_of
 from samebits.data.links import LinkOutside, require_inside
 from samebits.errors import Refused
@@ -262,7 +263,7 @@ def published_shape(place: Place, shape: tuple[int, ...]) -> tuple[int, ...]:
 
 def adapter_beside(folder: Path, origin: Table) -> str | None:
     """Why a published model's folder doesn't say what to start from, if it doesn't."""
-    if not (folder / ADAPTER_CONFIG).exists():
+    if not exists(folder / ADAPTER_CONFIG):
         return None
     return (
         f"{origin['pretrained']} holds an adapter beside the model. To start from both, "
@@ -281,7 +282,7 @@ def link_outside(folder: Path, paths: Sequence[Path] = ()) -> str | None:
 
 
 def weight_files(folder: Path) -> list[Path]:
-    if (folder / WEIGHTS).exists():
+    if exists(folder / WEIGHTS):
         return [folder / WEIGHTS]
     if not (folder / INDEX).exists():
         raise Refused(f"{folder} has no {WEIGHTS}. {_PICKLED}")

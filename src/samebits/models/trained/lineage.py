@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from samebits.compat import vocabulary
 from samebits.config import Table
 from samebits.data import hub, tokenizer_of
+from samebits.data.bucket import exists
 from samebits.data.links import require_inside
 from samebits.data.table import tokenizes
 from samebits.data.text.tokenizer import (
@@ -40,7 +41,7 @@ _ENDS = "end_tokens"  # in that record, by their text, since another tokenizer m
 
 def of_sources(sources: Sources) -> Sources:
     """What a run, or a published model, with these sources hands on."""
-    keys = Sources(generation=sources.generation)
+    keys = Sources(generation=sources.generation, token_mark=sources.token_mark)
     if named := own_tokenizer(sources):
         tokenizer = named._replace(source=os.fspath(named.source))._asdict()
         keys = replace(keys, tokenizer=tokenizer, tokenizer_hashes=sources.tokenizer_hashes)
@@ -60,11 +61,11 @@ def of_run(sources: Sources, graph: Graph) -> Sources:
 def of_folder(folder: Path, name: str) -> Sources:
     """What a folder of weights, such as an export, hands on. All hosts find it by its `name`."""
     keys = Sources()
-    if folder.is_dir() and find_tokenizer(folder).exists():
+    if folder.is_dir() and exists(find_tokenizer(folder)):
         keys = of_sources(Sources(data={"tokenizer": address(name) or str(folder)}))
-    if (folder / CONFIG).exists():
+    if exists(folder / CONFIG):
         return replace(keys, context_length=positions_in(hub.read_json(folder / CONFIG)))
-    if (folder / PROVENANCE).exists():
+    if exists(folder / PROVENANCE):
         length = hub.read_json(folder / PROVENANCE).get("context_length")
         return replace(keys, context_length=length if type(length) is int else 0)
     return keys
@@ -77,6 +78,7 @@ def inherited(sources: Sources, *handed_on: Sources) -> Sources:
         weights_digest=handed_on[0].weights_digest,
         context_length=max(each.context_length for each in every),
         generation=next((each.generation for each in every if each.generation), {}),
+        token_mark=next((each.token_mark for each in every if each.token_mark), None),
     )
     nearest = with_the_tokenizer(handed_on)
     if not nearest or tokenizer_of(Sources(data=sources.data)):
@@ -96,9 +98,11 @@ def base_generation(origin: Table, is_new: bool = False) -> Table:
         return {}
     try:
         with unless_absent():
-            folder = hub.fetch(base.source, [_GENERATION_FILE], base.revision)
+            folder = hub.fetch(base.source, [_GENERATION_FILE, "tokenizer.json"], base.revision)
             require_inside(folder, [folder / _GENERATION_FILE])
             keys = hub.read_json(folder / _GENERATION_FILE)
+            if not exists(folder / "tokenizer.json"):
+                return {}
             ids, added = as_list(keys.get("eos_token_id")), _added_tokens(load_tokenizer(*base))
             options = {key: value for key, value in keys.items() if not key.endswith("_token_id")}
             return options | {_ENDS: [text for text in added if added[text] in ids]}

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from samebits.config import Table
-from samebits.data.bucket import File, file_at
+from samebits.data.bucket import File, exists, file_at
 from samebits.data.downloads import folder_on_disk
 from samebits.data.hub import TOKENIZER_FILES
 from samebits.errors import Damaged, Refused
@@ -176,7 +176,7 @@ def starting_arrays(table: Table) -> tuple[FromArrays, Table]:
     if step is not None:
         raise Refused(f"{source} is not a run, so it has no step {step}.")
     path = _on_disk(file_at(source))
-    if (path / ADAPTER_CONFIG).exists():
+    if exists(path / ADAPTER_CONFIG):
         arrays = FromAdapter(path, table)
         arrays.lineage = [lineage.of_sources(Sources(model=arrays.base))]
     else:
