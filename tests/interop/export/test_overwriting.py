@@ -135,3 +135,14 @@ def test_no_vocabulary_of_the_earlier_model_is_left(tmp_path):
         (out / name).write_text("earlier")
     done = export(trained(tmp_path, "llama"), out, overwrite=True)
     assert set(out.iterdir()) == {*done.files, out / "notes.txt"}
+
+
+def test_overwrite_spares_another_programs_config(tmp_path):
+    (out := tmp_path / "project").mkdir()
+    (out / "config.json").write_text('{"port": 80}')
+    run, before = trained(tmp_path, "llama"), contents(out)
+    with pytest.raises(Refused, match="is not a model's"):
+        export(run, out, overwrite=True)
+    assert contents(out) == before
+    (out / "config.json").write_text('{"model_type": "gpt2"}')
+    export(run, out, overwrite=True)

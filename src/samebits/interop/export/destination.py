@@ -11,13 +11,13 @@ from msgspec.structs import replace
 
 from samebits import models
 from samebits.config import Table
-from samebits.data import tokenizer_of
+from samebits.data import hub, tokenizer_of
 from samebits.data.bucket import File, Remote, shared_listings
 from samebits.data.downloads import folder_on_disk
 from samebits.data.text.tokenizer import BYTES, find_tokenizer
 from samebits.data.text.tokenizer_hashes import lost_tokenizer
 from samebits.data.uploads import remains
-from samebits.errors import Refused, SamebitsError
+from samebits.errors import Refused, SamebitsError, unless_absent
 from samebits.interop.export.provenance import read_provenance
 from samebits.interop.hf import folder
 from samebits.models.trained.lineage import published_folder
@@ -44,6 +44,22 @@ def require_free(out: File, checkpoints: Sequence[Trained], overwrite: bool) -> 
             )
     for each in checkpoints:
         _require_no_moved_weights(out, each)
+    _require_no_other_config(out)
+
+
+def _require_no_other_config(out: Path) -> None:
+    """Many programs have a `config.json`. Without weights beside it, it must name a model."""
+    names = {path.name for path in folder.model_files(out)}
+    has_weights = any(name.endswith((".safetensors", ".bin")) for name in names)
+    if folder.CONFIG not in names or folder.PROVENANCE in names or has_weights:
+        return
+    with unless_absent():
+        if hub.read_json(out / folder.CONFIG).keys() & {"model_type", "architectures"}:
+            return
+    raise Refused(
+        f"{out / folder.CONFIG} is not a model's, and the export would replace it. Move it away, "
+        "or export to another folder."
+    )
 
 
 def _require_free_in_a_bucket(out: Remote, trained: Trained, overwrite: bool) -> None:
