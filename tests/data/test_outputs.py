@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import threading
 import uuid
 from pathlib import Path
@@ -11,7 +12,8 @@ import pytest
 import samebits
 from samebits import Refused
 from samebits.data import bucket, uploads
-from samebits.errors import SamebitsError, Throttled
+from samebits.data.outputs import whole_output
+from samebits.errors import SamebitsError, Throttled, Unavailable
 from tests import needs
 from tests.api.test_buckets_for_paths import TINY
 from tests.store.servers import minio  # noqa: F401
@@ -255,3 +257,28 @@ def test_a_throttled_part_is_sent_again_by_itself(lab, wire):
     wire.run(lambda: samebits.prepare("big.txt", f"{lab.url}/c.npy"), rule)
     assert lab.files() == {"c.npy": Path("c.npy").read_bytes()}
     assert sorted(parts) == ["1", "2", "2"]
+
+
+def test_a_file_that_its_disk_has_changed_is_not_uploaded(lab):
+    path = bucket.named(f"{lab.url}/a")
+    with pytest.raises(Unavailable, match="has changed"), whole_output(path) as output:
+        (file := output.open(path)).write(b"right")
+        file.flush()
+        os.pwrite(file.fileno(), b"wrong", 0)
+    assert not lab.files()
+
+
+@pytest.mark.parametrize("lacks", ["metadata", "parts"])
+def test_a_plainer_server_takes_an_output_too(lab, monkeypatch, lacks):
+    requests = needs.module("samebits.store.backends.s3_requests")
+    signed = requests.Requests.signed
+
+    def plainer(own, method, key, query, body=b"", headers={}):  # noqa: B006
+        if lacks == "parts" and "uploads" in query:
+            raise requests.Failed("status code: 501 <Code>NotImplemented</Code>")
+        kept = {x: headers[x] for x in headers if lacks != "metadata" or "-meta-" not in x}
+        return signed(own, method, key, query, body, kept)
+
+    monkeypatch.setattr(requests.Requests, "signed", plainer)
+    prepare("a.txt", lab.url), prepare("b.txt", lab.url, overwrite=True), prepare("b.txt", "new")
+    assert lab.files() == here("new")

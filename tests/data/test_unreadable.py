@@ -2,6 +2,7 @@
 
 import fcntl
 import json
+import os
 import pickle
 import shutil
 from contextlib import contextmanager
@@ -15,7 +16,7 @@ from samebits import Refused, Tokens
 from samebits.data import bucket, chunks, downloads
 from samebits.data.formats import find_anywhere
 from samebits.data.text.documents import parts_of
-from samebits.errors import Rejected, SamebitsError
+from samebits.errors import Rejected, SamebitsError, Unavailable
 from samebits.interop.hf.folder import is_byte_tokenizer
 from samebits.store.log.run_log import RunLog
 from tests import needs
@@ -134,3 +135,26 @@ def test_lines_go_to_a_worker_without_their_folders_listing(there):  # noqa: F81
     there.client.put("another", b"")
     (part,) = parts_of(find_anywhere(f"{there.url}/*.jsonl"), None, None)
     assert b"another" not in pickle.dumps(part)
+
+
+def test_tokens_that_were_uploaded_again_are_not_read_by_the_old_header(there):  # noqa: F811
+    np.save("c.npy", np.arange(99, dtype=np.uint8))
+    there.put("c.npy")
+    tokens = Tokens(f"{there.url}/c.npy", seq=4, vocab=256)
+    np.save("c.npy", np.arange(99, dtype=np.uint16))
+    there.put("c.npy")
+    with pytest.raises(Refused, match="has changed since it was opened"):
+        tokens.seal()
+
+
+def test_a_copy_that_its_disk_has_changed_is_not_used(there):  # noqa: F811
+    there.client.put("a.txt", b"right")
+    status = (copy := downloads.on_disk(url := f"{there.url}/a.txt")).stat()
+    copy.write_bytes(b"wrong")
+    os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert downloads.on_disk(url).read_bytes() == b"right"
+    with (
+        pytest.raises(Unavailable, match="changed"),
+        downloads.opened_whole(bucket.named(url)) as file,
+    ):
+        os.pwrite(file.fileno(), b"wrong", 0)

@@ -188,6 +188,9 @@ class Remote:
     def exists(self) -> bool:
         return self._bucket.listed(self._key) is not None
 
+    def listed(self) -> "Listed | None":
+        return self._bucket.listed(self._key)
+
     def size(self) -> int:
         if not (listed := self._bucket.listed(self._key)):
             raise Refused(f"There is no file {self}.")

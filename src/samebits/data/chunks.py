@@ -5,12 +5,11 @@ fingerprint without reading the files, and still never uses a byte that differs 
 """
 
 import mmap
-import os
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from itertools import accumulate
+from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
@@ -58,7 +57,10 @@ class CheckedFiles:
         self.extents = tuple(extents)
         self._first_chunk = [0, *accumulate(-(-extent.size // CHUNK) for extent in extents)]
         self._hashes: bytes | None = None
-        self._stamps = [_stamp(extent.path) for extent in extents]  # when their headers were read
+        # Each file as it was when its header was read
+        paths = [extent.path for extent in extents]
+        self._stamps = {x: _stamp(x) for x in paths if not isinstance(x, Remote)}
+        self._listed = {x: x.listed() for x in paths if isinstance(x, Remote)}
         self._recalled = False  # whether the hashes are a memo's guess
         self._maps: dict[int, mmap.mmap] = {}
         self.remote = any(isinstance(extent.path, Remote) for extent in extents)
@@ -133,19 +135,24 @@ class CheckedFiles:
         if mapped is None or _file_size(mapped) < extent.offset + extent.size:
             with opened(extent.path) as file:
                 _check_length(extent, file)
-                self._require_as_opened(index, file)
+                self._require_as_opened(extent.path)
                 mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
             if len(self._maps) >= _MOST_MAPS:
                 self._maps = {}
             self._maps[index] = mapped
         return mapped
 
-    def _require_as_opened(self, index: int, file: BinaryIO) -> None:
+    def _require_as_opened(self, path: File) -> None:
         """Until there are hashes, another file under the name would be read by the old header."""
-        if self._hashes is None and _stamp(file.fileno()) != self._stamps[index]:
+        if self._hashes is not None:
+            return
+        if isinstance(path, Remote):
+            is_same = (listed := self._listed[path]) is None or listed.has_tag(path.etag())
+        else:
+            is_same = _stamp(path) == self._stamps[path]
+        if not is_same:
             raise Refused(
-                f"{self.extents[index].path} has changed since it was opened. Open it again, or "
-                "run the command again."
+                f"{path} has changed since it was opened. Open it again, or run the command again."
             )
 
     def _remembered(self, memo: Memo, inspect: Inspect | None, checked: str) -> bytes:
@@ -208,15 +215,16 @@ class CheckedFiles:
     def _hash_pieces(self, pieces: Sequence[_Piece], inspect: Inspect | None) -> bytes:
         def hash_piece(piece: _Piece) -> bytes:
             index, start, size = piece
-            data = memoryview(
-                _load(self.extents[index], start, size, partial(self._require_as_opened, index))
-            )
+            data = memoryview(_load(self.extents[index], start, size))
             if inspect:
                 inspect(index, start, data)
             return b"".join(_hash_chunks(data))
 
         with ThreadPoolExecutor(self._threads) as pool:
-            return b"".join(pool.map(hash_piece, pieces))
+            hashes = b"".join(pool.map(hash_piece, pieces))
+            read = {self.extents[index].path for index, *_ in pieces}
+            list(pool.map(self._require_as_opened, read))
+        return hashes
 
 
 def _file_size(mapped: mmap.mmap) -> int:
@@ -265,12 +273,9 @@ def _version(extent: Extent) -> str | None:
     return None
 
 
-def _stamp(file: File | int) -> tuple[int, int] | None:
-    """What changes when a file on a disk is written."""
-    if isinstance(file, Remote):
-        return None
-    with reading(file):
-        status = os.stat(file)
+def _stamp(path: Path) -> tuple[int, int]:
+    with reading(path):
+        status = path.stat()
     return status.st_size, status.st_mtime_ns
 
 
@@ -283,18 +288,14 @@ def _whole(extent: Extent, fetched: bytes, size: int) -> bytes:
     return fetched
 
 
-def _load(
-    extent: Extent, start: int, size: int, check: Callable[[BinaryIO], None] = lambda file: None
-) -> bytes:
+def _load(extent: Extent, start: int, size: int) -> bytes:
     if isinstance(extent.path, Remote):
         start += extent.offset
         return _whole(extent, extent.path.read_patiently(start, start + size), size)
     with opened(extent.path) as file:
         _check_length(extent, file)
         file.seek(extent.offset + start)
-        data = file.read(size)
-        check(file)
-        return data
+        return file.read(size)
 
 
 def _check_length(extent: Extent, file: BinaryIO) -> None:

@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
@@ -34,8 +35,11 @@ def opened_whole(file: File) -> Iterator[BinaryIO]:
             yield own
         return
     with userfiles.reading(file), tempfile.TemporaryFile(dir=local_disk.folder()) as copy:
-        _download(file, copy)
-        yield copy
+        checksum = _download(file, copy)
+        with open(os.dup(copy.fileno()), "rb") as own:  # Its reader may close it.
+            yield own
+        if _checksum_of(copy) != checksum:
+            raise Unavailable(f"The copy of {file} on this disk changed while it was read.")
 
 
 def on_disk(path: str | os.PathLike[str]) -> Path:
@@ -75,25 +79,26 @@ def _cached(file: Remote) -> Path:
     file.size()  # which refuses one that isn't there
     copy, note, version = _place(file, "files"), _place(file, "versions"), file.etag()
 
-    def versions(status: os.stat_result) -> bytes:
-        return f"{version} {status.st_size} {status.st_mtime_ns}".encode()
+    def on_piece() -> None:
+        os.utime(noted.fileno())
 
     def is_current() -> bool:
-        found = os.pread(noted.fileno(), _NOTE, 0)
-        return bool(version and copy.exists() and found == versions(copy.stat()))
+        found, _, checksum = os.pread(noted.fileno(), _NOTE, 0).rpartition(b" ")
+        if not (version and found == version.encode() and copy.exists()):
+            return False
+        with userfiles.opened(copy) as held:
+            return _checksum_of(held, on_piece) == checksum
 
     note.parent.mkdir(parents=True, exist_ok=True)
     with note.open("a+b") as noted, suppress(_Overtaken):
         _wait_for_another(noted)
         if not is_current():
             with userfiles.written(copy) as written:
-                _download(file, written, lambda: os.utime(noted.fileno()))
-                os.fsync(written.fileno())  # NFS sets the time when the bytes arrive.
-                own = versions(os.fstat(written.fileno()))
+                checksum = _download(file, written, on_piece)
                 if is_current():
                     raise _Overtaken
             noted.truncate(0)
-            noted.write(own)
+            noted.write(f"{version} ".encode() + checksum)
     return copy
 
 
@@ -109,20 +114,39 @@ def _wait_for_another(noted: BinaryIO) -> None:
         time.sleep(0.05)
 
 
-def _download(file: Remote, copy: BinaryIO, on_piece: Callable[[], None] = lambda: None) -> None:
-    size, version = file.size(), file.etag()
+def _download(file: Remote, copy: BinaryIO, on_piece: Callable[[], None] = lambda: None) -> bytes:
+    """Returns the checksum of the bytes that came."""
+    size, version, lengths = file.size(), file.etag(), []
 
-    def fetch(start: int) -> int:
-        data = rest = memoryview(file.read_patiently(start, min(start + _PIECE, size)))
+    def fetch(start: int) -> bytes:
+        data = file.read_patiently(start, min(start + _PIECE, size))
+        rest = memoryview(data)
         while rest:
             rest = rest[os.pwrite(copy.fileno(), rest, start + len(data) - len(rest)) :]
+        lengths.append(len(data))
+        return data
+
+    checksum = _over_pieces(size, fetch, on_piece)
+    if sum(lengths) != size or not file.is_as_listed() or file.etag() != version:
+        raise Unavailable(f"{file} changed while it was read. Try again once it is complete.")
+    return checksum
+
+
+def _checksum_of(copy: BinaryIO, on_piece: Callable[[], None] = lambda: None) -> bytes:
+    return _over_pieces(userfiles.size_of(copy), partial(os.pread, copy.fileno(), _PIECE), on_piece)
+
+
+def _over_pieces(size: int, read: Callable[[int], bytes], on_piece: Callable[[], None]) -> bytes:
+    """The checksum of what `read` gives for the start of each piece."""
+
+    def checksum(start: int) -> int:
+        found = local_disk.checksum(memoryview(read(start)))
         on_piece()
-        return len(data)
+        return found
 
     pool = ThreadPoolExecutor(_THREADS)
     try:
-        fetched = sum(pool.map(fetch, range(0, size, _PIECE)))
+        checksums = list(pool.map(checksum, range(0, size, _PIECE)))
     finally:
         pool.shutdown(cancel_futures=True)
-    if fetched != size or not file.is_as_listed() or file.etag() != version:
-        raise Unavailable(f"{file} changed while it was read. Try again once it is complete.")
+    return b"%x" % local_disk.checksum(memoryview(str(checksums).encode()))

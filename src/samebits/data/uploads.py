@@ -5,6 +5,7 @@ marker, and gives the files their names by a few small requests. A writer that f
 and then aborts the uploads that it lists, so that a paused command can't add its files later.
 """
 
+import io
 import secrets
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -19,6 +20,7 @@ from blake3 import blake3
 from samebits import userfiles
 from samebits.data import bucket
 from samebits.data.bucket import Remote
+from samebits.data.staged_file import StagedFile
 from samebits.errors import Refused, SamebitsError, Unavailable
 from samebits.system import local_disk
 
@@ -44,20 +46,25 @@ class _Marker(msgspec.Struct, frozen=True):
 class _Staged:
     """A complete file on this disk, and its upload."""
 
-    def __init__(self, path: Remote, copy: Path) -> None:
-        self.path, self._copy, self.size = path, copy, copy.stat().st_size
-        self._digest = blake3().update_mmap(copy).hexdigest()
+    def __init__(self, path: Remote, copy: StagedFile) -> None:
+        self.path, self._copy, self.size = path, copy, copy.size
+        hasher = blake3()
+        for start in range(0, self.size, _LEAST_PART):
+            hasher.update(copy.stretch(start, start + _LEAST_PART))
+        self._digest = hasher.hexdigest()
         self.id: str | None = None
         self._etags: list[str] = []
 
     def send(self) -> None:
         id = self.id = self.path.write(lambda x, key: x.begin(key, self._digest))
+        if id is None:  # It must then go up in its turn, in one request.
+            if self.size > _LEAST_PART:
+                raise Refused(f"Can't write {self.path}: its server takes no upload in parts.")
+            return
         length = max(_LEAST_PART, -(-self.size // _MOST_PARTS))
 
         def send_part(start: int) -> str:
-            with self._copy.open("rb") as file:
-                file.seek(start)
-                data = file.read(length)
+            data = self._copy.stretch(start, start + length)
             return self.path.write(lambda x, key: x.send_part(key, id, start // length + 1, data))
 
         pool = ThreadPoolExecutor(_THREADS)
@@ -72,7 +79,7 @@ class _Staged:
     def show(self, over: str | None) -> bool:
         """Gives it its name, unless another writer was first."""
         if (id := self.id) is None:
-            data = self._copy.read_bytes()
+            data = self._copy.stretch(0, self.size)
             return self.path.write(lambda x, key: x.put(key, data, over))
         if not self.path.write(lambda x, key: x.complete(key, self._digest, id, self._etags, over)):
             return False
@@ -95,16 +102,17 @@ class Uploads:
         self._marker = _marker_of(main.with_name(name))
         self._label = main.with_name(label) if label else None
         self._folder = Path(stack.enter_context(local_disk.temporary_folder()))
-        self._files: dict[Remote, BinaryIO] = {}
+        self._files: dict[Remote, tuple[BinaryIO, StagedFile]] = {}
         self._outdated: list[Remote] = []
         self._list_earlier: Callable[[], list[Remote]] = list
         self._writer = secrets.randbits(60)
 
     def open(self, path: Remote) -> BinaryIO:
         require_no_folder(path)
-        staged = self._folder / f"{len(self._files)}.{path.name}"
-        self._files[path] = self._stack.enter_context(staged.open("wb", buffering=1 << 20))
-        return self._files[path]
+        copy = StagedFile(self._folder / f"{len(self._files)}.{path.name}")
+        file = self._stack.enter_context(io.BufferedWriter(copy, 1 << 20))
+        self._files[path] = file, copy
+        return file
 
     def remove(self, path: Remote) -> None:
         self._outdated.append(path)
@@ -120,9 +128,9 @@ class Uploads:
             probe.unlink(is_first=True)
 
     def commit(self) -> None:
-        for file in self._files.values():
+        for file, _ in self._files.values():
             file.flush()
-        staged = [_Staged(path, Path(file.name)) for path, file in self._files.items()]
+        staged = [_Staged(path, copy) for path, (_, copy) in self._files.items()]
         for _ in range(_TRIES):
             with ExitStack() as stack:
                 if len(staged) > 1 or staged[0].size > _SMALL:

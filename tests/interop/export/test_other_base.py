@@ -8,8 +8,10 @@ import pytest
 import samebits
 from samebits.data import Zipf
 from tests import needs
+from tests.api.test_buckets_for_paths import there  # noqa: F401
 from tests.data.tokenizers import byte_level
 from tests.interop.pytorch.modules import VOCAB, small
+from tests.store.servers import minio  # noqa: F401
 
 
 def base_of(kind, **keys):
@@ -96,3 +98,15 @@ def test_a_window_that_transformers_turns_off_is_no_other_setting(tmp_path):
     model = samebits.from_torch(second)[0]
     trained(tmp_path / "run", model, tmp_path / "first", lora=samebits.LoRA(2))
     assert named_base(tmp_path) == str(base)
+
+
+@pytest.mark.slow
+def test_an_adapter_names_no_base_whose_weights_were_replaced(there, tmp_path):  # noqa: F811
+    (module := base_of("gemma")).save_pretrained("base")
+    there.put("base")
+    trained("run", *samebits.pretrained(url := f"{there.url}/base"), lora=samebits.LoRA(2))
+    assert named_base(tmp_path) == url
+    module.model.layers[1].mlp.up_proj.weight.data[-1, -1] += 1
+    module.save_pretrained("base")
+    there.put("base")
+    assert named_base(tmp_path) is None

@@ -14,8 +14,10 @@ class Listed(NamedTuple):
 
     def is_of(self, reply: "ObjectMeta") -> bool:
         """Whether a reply tells of this object. Some servers list no ETags."""
-        has_its_tag = not self.etag or bare_etag(self.etag) == bare_etag(reply["e_tag"])
-        return has_its_tag and self.size == reply["size"]
+        return self.has_tag(reply["e_tag"]) and self.size == reply["size"]
+
+    def has_tag(self, etag: str | None) -> bool:
+        return not self.etag or bare_etag(self.etag) == bare_etag(etag)
 
 
 class Listing(NamedTuple):

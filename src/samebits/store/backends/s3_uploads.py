@@ -4,6 +4,7 @@ A file's parts are sent ahead, and no listing shows it until one small request c
 Every object bears the hash of its bytes, by which a writer knows its own after a lost reply.
 """
 
+import hashlib
 from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol, TypeVar
 from xml.etree.ElementTree import Element, SubElement, tostring
@@ -11,12 +12,14 @@ from xml.etree.ElementTree import Element, SubElement, tostring
 from blake3 import blake3
 
 from samebits.store.backends.failures import NOT_STORED, PAGE
+from samebits.store.backends.listings import bare_etag
 from samebits.store.backends.s3_requests import Failed, Requests
 
 Result = TypeVar("Result")
 
 _HASH = "x-amz-meta-blake3"
 _NO_UPLOAD = "NoSuchUpload"
+_NO_PARTS = ("NotImplemented", "MethodNotAllowed", "NoSuchKey")
 _OVERTAKEN = ("PreconditionFailed", "NoSuchKey", _NO_UPLOAD)
 
 
@@ -37,12 +40,19 @@ class Uploads:
         """Writes a small file. Returns whether it is there, and not another writer's."""
         digest = blake3(data).hexdigest()
         headers = {_HASH: digest, **_condition(over)}
-        return self._write(name, digest, lambda x: x.signed("PUT", x.key(name), {}, data, headers))
+        md5 = hashlib.md5(data, usedforsecurity=False).hexdigest()
+        return self._write(
+            name, lambda x: x.signed("PUT", x.key(name), {}, data, headers), digest, md5
+        )
 
-    def begin(self, name: str, digest: str) -> str:
-        """The id of a new upload in parts."""
+    def begin(self, name: str, digest: str) -> str | None:
+        """The id of a new upload in parts, or None if the server says that it has no such thing."""
         root, query, headers = "InitiateMultipartUploadResult", {"uploads": ""}, {_HASH: digest}
-        reply = self._send(lambda x: x.document(root, "POST", query, x.key(name), b"", headers))
+        request = _unless(
+            _NO_PARTS, lambda x: x.document(root, "POST", query, x.key(name), b"", headers)
+        )
+        if (reply := self._send(request)) is None:
+            return None
         if not (id := reply.findtext("UploadId")):
             raise OSError(PAGE)
         return id
@@ -67,15 +77,16 @@ class Uploads:
         root, query, body = "CompleteMultipartUploadResult", {"uploadId": id}, tostring(parts)
         return self._write(
             name,
-            digest,
             lambda x: x.document(root, "POST", query, x.key(name), body, _condition(over)),
+            digest,
+            _etag_of(etags),
         )
 
     def abort(self, name: str, id: str) -> None:
         self._send(_unless([_NO_UPLOAD], lambda x: x.delete(x.key(name), {"uploadId": id})))
 
-    def holds(self, name: str, digest: str) -> bool:
-        """Whether the object was written here, with bytes of that hash."""
+    def holds(self, name: str, digest: str, etag: str | None = None) -> bool:
+        """Whether the object has bytes of that hash, or where no hash is kept, of that `etag`."""
 
         def head(requests: Requests) -> bool:
             try:
@@ -84,13 +95,17 @@ class Uploads:
                 if answer.status == 404 and answer.is_the_stores:
                     return False
                 raise
-            return reply.headers.get(_HASH) == digest
+            if _HASH in reply.headers:
+                return reply.headers[_HASH] == digest
+            return bare_etag(reply.headers.get("ETag")) == etag
 
         return self._send(head)
 
-    def _write(self, name: str, digest: str, request: Callable[[Requests], object]) -> bool:
-        is_confirmed = self._send(_unless(_OVERTAKEN, request), name)
-        if self.holds(name, digest):
+    def _write(
+        self, name: str, request: Callable[[Requests], object], digest: str, etag: str | None
+    ) -> bool:
+        is_confirmed = self._send(_unless(_OVERTAKEN, request), name) is not None
+        if self.holds(name, digest, etag):
             self._sync(name)
             return True
         if is_confirmed:
@@ -102,18 +117,26 @@ def _condition(over: str | None) -> Mapping[str, str]:
     return {"If-Match": over} if over else {"If-None-Match": "*"}
 
 
-def _unless(
-    codes: Sequence[str], request: Callable[[Requests], object]
-) -> Callable[[Requests], bool]:
-    """`request`, which gives False if the store turns it down with one of these codes."""
+def _etag_of(parts: Sequence[str]) -> str | None:
+    """What S3 gives an object that is joined from parts whose ETags are MD5s."""
+    try:
+        joined = bytes.fromhex("".join(map(bare_etag, parts)))
+    except ValueError:
+        return None
+    return f"{hashlib.md5(joined, usedforsecurity=False).hexdigest()}-{len(parts)}"
 
-    def attempt(requests: Requests) -> bool:
+
+def _unless(
+    codes: Sequence[str], request: Callable[[Requests], Result]
+) -> Callable[[Requests], Result | None]:
+    """`request`, which gives None if the store turns it down with one of these codes."""
+
+    def attempt(requests: Requests) -> Result | None:
         try:
-            request(requests)
+            return request(requests)
         except Failed as answer:
             if answer.code not in codes:
                 raise
-            return False
-        return True
+        return None
 
     return attempt
