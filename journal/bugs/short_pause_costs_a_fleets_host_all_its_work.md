@@ -6,7 +6,7 @@
 
 **Cause:** The fleet priced a loss at zero, so its limit of silence was 3 s for any model.
 
-**Fix:** A loss is priced at the host's passes of both open steps. So the limit is one step's passes, between 3 s and the time-out.
+**Fix:** A loss is priced at the host's passes of both open steps. So the limit is one step's passes, between 3 s and the time-out. Until a leaf has ended, it is the time-out.
 
 **Test:** `tests/cluster/protocol/fleet/test_stays.py`: `test_a_pause_that_is_far_shorter_than_a_leaf_ends_no_process`.
 

@@ -316,10 +316,12 @@ class FleetTable:
         return {x: min(n, self._hosts[x].host.cores) for x, n in self._paced_cores().items()}
 
     def _note_capacities(self) -> None:
-        """The first loads are those that the hosts' shapes were chosen for."""
-        if any(owner.tenure != m.Serial() for owner in self._owners.of):
-            views = self._hosts.values()
-            self._owners.capacities = {x.name: x.capacity for x in views if x.capacity is not None}
+        """If the first shards don't fit those, they get the even loads that the shapes allow."""
+        owners, views = self._owners, self._hosts.values()
+        owners.capacities = {x.name: x.capacity for x in views if x.capacity is not None}
+        is_first = all(owner.tenure == m.Serial() for owner in owners.of)
+        if is_first and owners.heirs(self._able_heirs(), self._status.has_state) is None:
+            owners.capacities = {}
 
     def _place_shards(self) -> None:
         """Loads are evened out just after a commit, when a move holds up the next one least."""

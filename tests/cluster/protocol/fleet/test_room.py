@@ -29,6 +29,15 @@ def is_overfull(world):
     return any(sum(toy_shards()[x].size for x in toy.owned) > CAPACITY for toy in toys)
 
 
+def test_a_host_with_more_cores_gets_no_more_first_shards_than_it_can_hold():
+    world = a_fleet()
+    threads = 8, 1, 1, 1
+    world.fleet_planner.shapes = lambda _: [Shape(threads=n, capacity=CAPACITY) for n in threads]
+    world.launch(4)
+    assert not world.run(5, lambda: is_overfull(world))
+    go_on(world, 3)
+
+
 def test_survivors_with_room_go_on():
     world = after_losing(1)
     assert go_on(world, 4) < TIMEOUT and not is_overfull(world)

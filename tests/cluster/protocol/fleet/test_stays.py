@@ -124,11 +124,13 @@ def test_a_host_whose_room_is_needed_may_be_silent_for_the_time_out():
 
 
 @pytest.mark.parametrize("role", ["leader", "owner"])
-def test_a_pause_that_is_far_shorter_than_a_leaf_ends_no_process(role):
+@pytest.mark.parametrize("step", [0, 2])
+def test_a_pause_that_is_far_shorter_than_a_leaf_ends_no_process(role, step):
     world = a_fleet()
     world.step_seconds = 24.0
     world.launch(3, joining=True)
-    go_on(world, 2, seconds=100)
+    world.run(5)
+    go_on(world, step, seconds=100)
     (world.leader if role == "leader" else an_owner(world)).pause(6)
     go_on(world, 2, seconds=100)
     assert not world.promises.changes and fleets(world) == [1]

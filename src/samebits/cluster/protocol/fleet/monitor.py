@@ -68,6 +68,7 @@ class FleetMonitor:
         self._stop: _Stop | None = None
         self._left: tuple[float, int] | None = None  # the time and step of this leader's notice
         self._tables_at = 0.0
+        self._silence = context.timeout  # the limit, as of the last heartbeat
         self._full_since: float | None = None  # while some shards fit on no host
         policy.restarts.on_begin(context.now)
         self._changes.tell_the_table()
@@ -136,7 +137,9 @@ class FleetMonitor:
         changes.drop_the_lost()
         self._count_time()
         self.overdue.advance()
-        self._context.silence_limit = self._silence_limit()
+        if self._context.now >= self._tables_at:  # It takes time for each shard.
+            self._silence = self._silence_limit()
+        self._context.silence_limit = self._silence
         if changes.has_heard_enough() and not self._has_wrong_result():
             self._judge(state)
         if self.running:
@@ -331,11 +334,15 @@ class FleetMonitor:
             tracker.stop(in_full=is_overlong(tracker.chain) and not self._changes.staying)
 
     def _silence_limit(self) -> float:
-        """Less than the time-out only if the job can go on without the host heard longest ago."""
+        """Less than the time-out only if the job can go on without the host heard longest ago.
+
+        Until a leaf has ended, nothing says how dear a loss would be.
+        """
         members, changes = self._membership.members, self._changes
         quietest = min(self.members.working, key=lambda name: members[name].heard, default="")
-        if self.tracker.chain and changes.can_do_without([quietest]):
-            return self._membership.silence_limit.seconds(changes.cost_of_a_loss())
+        cost = changes.cost_of_a_loss()
+        if self.tracker.chain and cost and changes.can_do_without([quietest]):
+            return self._membership.silence_limit.seconds(cost)
         return self._context.timeout
 
     def _count_time(self) -> None:
