@@ -15,6 +15,7 @@ import numpy as np
 from samebits.cli import main
 from samebits.cluster.protocol.fleet import tracker
 from samebits.fleet.host.update import Updater
+from samebits.fleet.table import paces
 
 
 def install(traps):
@@ -30,6 +31,7 @@ def install(traps):
 
     hooked.install(traps)
     Updater.updated = updated
+    paces.LEAST_PACE = paces.MOST_PACE = 1.0  # A starved host would hand its shards over.
     tracker.is_long = lambda *arguments: False  # A later base would have the wrong state.
 
 

@@ -25,12 +25,16 @@ def hosts(run, monkeypatch):
     found = [run.join(1, prefix=("env", f"NODE_NAME=m{x}"), **settings) for x in range(5)]
     run.works_on(found)
     run.takes_steps(2)
-    leader, step = run.state.current.leader, run.state.step
 
-    def owns_a_large_shard(host):
-        return run.trap(f"update {step} of {LARGE} values.{host.pid}").exists()
+    def follower_with_one():
+        """The first host may begin alone, and then hands its shards over one commit at a time."""
+        state = run.state
+        update = f"update {state.step} of {LARGE} values"
+        owners = [x for x in found if run.trap(f"{update}.{x.pid}").exists()]
+        followers = [x for x in owners if run.name_of(x) != state.current.leader]
+        return len(owners) == 2 and followers[0]
 
-    victim = next(x for x in found if owns_a_large_shard(x) and run.name_of(x) != leader)
+    victim = run.wait(follower_with_one, "two owners of large shards")
     return [*(host for host in found if host is not victim), victim]
 
 
