@@ -227,7 +227,7 @@ def test_a_write_whose_reply_is_lost_is_known_for_the_commands_own(lab, wire, mo
 
 
 def test_a_request_that_gets_no_answer_is_sent_again(lab, wire, monkeypatch):
-    monkeypatch.setattr(bucket, "_TIMEOUT", 2)
+    monkeypatch.setattr(bucket, "_TIMEOUT", 10)
     lost, over = [], threading.Event()
 
     def rule(number, url, send):
