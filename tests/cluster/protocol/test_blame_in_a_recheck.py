@@ -5,13 +5,14 @@ from msgspec.structs import replace
 
 from samebits.config import Cluster
 from samebits.store.log.run_log import RunLog
+from samebits.trust.unproven import disputed_step
 from tests.cluster.protocol.test_failed_self_test import (
     failed_alone,
     spoiled_with_no_spot_checks,
     started_again,
 )
-from tests.cluster.protocol.test_search import err_unseen
-from tests.cluster.simulation.scenes import TIMEOUT
+from tests.cluster.protocol.test_search import err_unseen, stopped_by_a_bar
+from tests.cluster.simulation.scenes import TIMEOUT, members
 from tests.cluster.simulation.world import Host
 
 
@@ -43,3 +44,17 @@ def test_one_machines_wrong_steps_bar_no_other_that_shared_its_bad_install():
     world.launch(3, joining=True)
     world.run(4 * TIMEOUT, lambda: not world.listening)
     assert world.promises.barred <= {bad}
+
+
+def test_a_rechecks_difference_is_logged_before_any_roll_call():
+    def has_a_ruling():
+        leaders = filter(None, (host.agent._election.leader for host in hosts))
+        return any(each._monitor and each._monitor.tracker.ruling for each in leaders)
+
+    world, _ = stopped_by_a_bar()
+    hosts = world.launch(4, joining=True)
+    err_unseen(world, hosts[-1], 0)
+    assert world.run(4 * TIMEOUT, has_a_ruling)
+    members(world)[0].pause(TIMEOUT / 2)
+    world.run(0.5)
+    assert disputed_step(RunLog(world.store).state)
