@@ -78,16 +78,6 @@ class History:
     def logged(self, kind):
         return [entry for entry in self.entries if entry["type"] == kind]
 
-    @cached_property
-    def checkpoints(self):
-        """All that were saved, and the copies of them that `restore` made under new names."""
-        saved = [entry["checkpoint"] for entry in self.logged("saved")]
-        states = {(each["step"], each["digest"]) for each in saved}
-        adopted = filter(None, (entry.get("adopted") for entry in self.logged("rewound")))
-        named = [each for state in adopted for each in state["checkpoints"] + state["needed"]]
-        copies = (each for each in named if (each["step"], each["digest"]) in states)
-        return list({identity(each): each for each in (*saved, *copies)}.values())
-
     def output(self, client):
         return "\n".join(line["text"] for line in self.of["line"] if line["client"] == client)
 
@@ -118,7 +108,7 @@ def identity(checkpoint):
 
 def parts(history):
     """formats.md: for each checkpoint that was saved, those that it is built on."""
-    saved = {identity(each): each for each in history.checkpoints}
+    saved = {identity(each): each for each in voids.all_saves(history)}
     found = {}
     for name, checkpoint in saved.items():
         found[name], part = [], checkpoint
@@ -319,7 +309,9 @@ def resumes_use_the_last_sound_checkpoint(history):
                 kept = [checkpoint for checkpoint in kept if checkpoint[1] <= entry["step"]]
                 spares = {checkpoint for checkpoint in spares if checkpoint[1] <= entry["step"]}
                 if entry.get("adopted"):  # `restore` has brought back what the run had retired.
-                    back = [x for x in entry["adopted"]["checkpoints"] if x in history.checkpoints]
+                    back = [
+                        x for x in entry["adopted"]["checkpoints"] if x in voids.all_saves(history)
+                    ]
                     uncounted |= {identity(each) for each in back if each.get("interim")}
                     back = set(map(identity, back)) - spares
                     kept = sorted({*kept, *back}, key=lambda each: (each[1], not each[2], each[0]))
@@ -493,7 +485,7 @@ def the_store_holds_what_the_log_says(history):
 
     So has one that was retired as damaged, and all that those are built on. Each void has one note.
     """
-    saved = set(map(folder, history.checkpoints))
+    saved = set(map(folder, voids.all_saves(history)))
     retired = set()
     for entry in history.entries:
         if entry["type"] == "retired" and not entry.get("damage"):
@@ -516,7 +508,7 @@ def the_store_holds_what_the_log_says(history):
         names = {folder({"step": s, "generation": g}) for s, g in gone}
         retired |= names | {f"{name}-sums" for name in names}
     chains = parts(history)
-    readable = [each for each in history.checkpoints if folder(each) not in retired]
+    readable = [each for each in voids.all_saves(history) if folder(each) not in retired]
     bases = [each for each in readable if members.is_first_base(each)]
     readable, retired = [x for x in readable if x not in bases], retired | set(map(folder, bases))
     retired -= {folder(part) for each in readable for part in chains[identity(each)]}

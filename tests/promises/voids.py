@@ -67,7 +67,7 @@ class Ledger:
                     wrong = [step for step in wrong if step <= entry["step"]]
                     if entry.get("adopted"):  # `restore` has brought back what was retired.
                         back = (x for x in entry["adopted"]["checkpoints"] if x not in saves)
-                        saves += [each for each in back if each in history.checkpoints]
+                        saves += [each for each in back if each in all_saves(history)]
             first = wrong[0] if wrong else None
             self.heads[entry["hash"]] = {"step": len(steps), "saves": [*saves], "wrong": first}
 
@@ -114,6 +114,16 @@ def may_have_stopped(history, began, ended):
         and began <= ledger.not_after(index)
         for index in (entry["index"] for entry in stops)
     )
+
+
+def all_saves(history):
+    """Every checkpoint that was saved, and the copies that `restore` made under new names."""
+    saved = [entry["checkpoint"] for entry in history.logged("saved")]
+    for adopted in filter(None, (entry.get("adopted") for entry in history.logged("rewound"))):
+        states = {(each["step"], each["digest"]) for each in saved}
+        new = [each for each in adopted["checkpoints"] + adopted["needed"] if each not in saved]
+        saved += [each for each in new if (each["step"], each["digest"]) in states]
+    return saved
 
 
 def wrong_increments(history):
