@@ -347,6 +347,7 @@ class Report(Struct, frozen=True, tag=True, omit_defaults=True):
     capacity: int | None = None
     sums: int = 0
     replicas: int = 1
+    overdue: tuple[str, ...] = ()  # the hosts that are late with weights for it
 
     @property
     def length(self) -> int:

@@ -50,6 +50,18 @@ def test_a_late_difference_is_asked_of_other_hosts_in_turn_and_the_first_answer_
     assert got == [(relay.host, Weights(4), b"relayed")] and not requests.take()
 
 
+def test_an_owner_is_overdue_until_it_answers():
+    loop, requests = FakeLoop(), FakeRequests()
+    fetches = Fetches(loop, "a", requests)
+    fetches.follow(Roster((Member("b", "", b""),), (Ownership("b", Serial()),)))
+    fetches.fetch(FetchWeights(0, 5, 4, b""), 1, lambda *_: None)
+    assert fetches.overdue() == ()
+    loop.run(REFUND_SECONDS)
+    assert fetches.overdue() == ("b",)
+    requests.take()[0].then(Weights(4), b"")
+    assert fetches.overdue() == ()
+
+
 def test_a_host_to_which_most_owners_are_late_asks_for_nothing_twice():
     loop, requests, first, got = late_differences(6)
     for sent in requests.take():  # of those that were the first to be late

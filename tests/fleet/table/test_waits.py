@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from samebits.fleet.messages import Report, Serial
 from samebits.fleet.table.paces import NOISE_SECONDS
@@ -76,6 +77,22 @@ def test_an_owner_with_a_slow_link_is_left_out_unless_all_have_one(hosts, is_slo
         host.frame_seconds = 2.0
     world.run(120)
     assert world.dropped == ({} if is_slow_for_all else {"h3": SLOW_LINK})
+
+
+@pytest.mark.parametrize(
+    ("waiting", "overdue", "dropped"),
+    [("124", "3", ["h3"]), ("1234", "1234", []), ("2", "3", [])],
+    ids=["for one owner", "for all", "only one host waits"],
+)
+def test_a_wait_for_weights_counts_for_their_owner(waiting, overdue, dropped):
+    def lacking_weights(report):
+        return lambda: replace(report(), ready=(), overdue=tuple(f"h{x}" for x in overdue))
+
+    world = running()
+    for host in (world.hosts[f"h{number}"] for number in waiting):
+        host.report = lacking_weights(host.report)
+    world.run(8 * PATIENCE)
+    assert list(world.dropped) == dropped
 
 
 def test_an_heir_that_stands_still_goes_long_before_the_watchdog(monkeypatch):

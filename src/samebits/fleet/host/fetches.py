@@ -41,6 +41,9 @@ class Fetches:
     def follow(self, roster: Roster) -> None:
         self._roster = roster
 
+    def overdue(self) -> tuple[str, ...]:
+        return tuple(sorted(+self._overdue))
+
     def fetch(self, request: FetchWeights, whole_bytes: int, then: Then) -> None:
         """Differences go first, or a joiner's first shards would be stale before its last came."""
         if request.since is None:

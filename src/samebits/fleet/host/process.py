@@ -189,6 +189,7 @@ class HostProcess:
             capacity=self._shape.capacity,
             sums=self._shape.replicas * self._shape.has_sum,
             replicas=self._shape.replicas,
+            overdue=self._fetches.overdue(),
         )
 
     def _changed(self) -> None:

@@ -21,7 +21,7 @@ LINK_PASSES = 2  # A link works beside the passes, and may take so many times as
 STORE_WATCHDOGS = 4
 
 STUCK = "didn't get on with its shards"
-SLOW_LINK = "was far slower than others to send or receive gradients"
+SLOW_LINK = "was far slower than others to send or receive gradients or weights"
 SLOW_UPDATE = "was far slower than others to update and store its shards"
 CUT_OFF = "was cut off from other hosts"
 
@@ -143,8 +143,12 @@ class Waits:
         ends, senders, are_passes_over = _awaited_links(leaves, totals)
         # A hand-over may take any time, and so counts only for an end that has been late already.
         ends |= work.handing_over & self._debts.of.keys()
+        sources = _awaited_sources(hosts, leaves.id.step) if leaves else set()
+        ends |= sources
         self._linking.note(ends & started, passed)
-        if are_passes_over:
+        if sources:
+            judge(self._linking, (loads.keys() & started) - ends, self._linking.seconds, SLOW_LINK)
+        elif are_passes_over:
             judge(self._linking, senders - ends, self._linking.seconds, SLOW_LINK)
 
         self._updating.note(work.updating & started, passed)
@@ -177,6 +181,13 @@ class Waits:
             links = {link for link in links if worst not in link}
             dropped.append(worst)
         return dropped
+
+
+def _awaited_sources(hosts: Mapping[str, HostView], step: int) -> set[str]:
+    """The hosts for whose weights most of the others wait, before they can compute that step."""
+    waiting = (host.report for host in hosts.values() if step not in host.report.ready)
+    votes = Counter(name for report in waiting for name in report.overdue)
+    return {name for name, count in votes.items() if 2 * count > len(hosts) - 1}
 
 
 def _awaited_links(
