@@ -136,7 +136,9 @@ def test_lockstep_leaves_out_the_host_whose_frames_must_be_sent_again_and_again(
     lossy = pick(world, role)
     others = [host for host in world.hosts if host is not lossy]
     resend(world, [(other, lossy) for other in others])
-    assert world.run(3 * TIMEOUT, lambda: last_hosts(world) == names(others))
+    world.run(2 * TIMEOUT)  # A short cut can look like that for so long.
+    assert len(world.promises.generations) == 1
+    assert world.run(TIMEOUT, lambda: last_hosts(world) == names(others))
 
 
 @pytest.mark.parametrize("cause", ["a full network", "one machine"])

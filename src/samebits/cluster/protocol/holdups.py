@@ -9,7 +9,7 @@ from samebits.cluster.protocol.membership import Membership
 from samebits.cluster.protocol.tracker import Tracker
 from samebits.fleet.table.debts import WORTH_A_LOSS, Debts
 
-CUT = 1.5  # time-outs, by when a link that passes nothing has been given up
+CUT = 2.25  # time-outs. After a cut that is to be waited for, TCP may wait as long again.
 BAD_LINK = "kept losing touch with most other hosts"
 LOSSY = "held up the job with a link that loses packets"
 
