@@ -6,7 +6,7 @@
 
 **Cause:** `restore` gave `recover` one checkpoint. That took the history from the checkpoint's `run.json`, and kept the run's later steps if their checkpoints were gone.
 
-**Fix:** The backup's log gives the state, the records and all kept checkpoints. Later steps are always given up. Later amendments are taken from the run's newest checkpoint if its log lacks them, and each difference from the backup is named. An entry takes back up to 48 MiB of records, and no longer only 10,000.
+**Fix:** The backup's log gives the state, the records and all kept checkpoints. Later steps are always given up. Later amendments are taken from the run's newest checkpoint if its log lacks them, and each difference from the backup is named.
 
 **Test:** `tests/history/test_restored_history.py`, and `tests/history/test_random_backups.py`.
 

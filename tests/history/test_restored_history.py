@@ -1,6 +1,7 @@
 """A restored run has all that its backup has, and neither command destroys what the other needs."""
 
 import shutil
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -13,11 +14,13 @@ from samebits.store.checkpoints.chains import kept_folders
 from samebits.store.checkpoints.deletion import collect_garbage
 from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
+from samebits.store.log.step_search import step_record
 from samebits.store.restores.backup_marks import BACKUP_MARK
 from tests import feeds
 from tests.frozen import format4
 from tests.history.test_backup import cut_off_at
 from tests.history.test_restore import Killed, backup  # noqa: F401
+from tests.jobs import small_job
 from tests.store.checkpoints.test_sweep import steps_in
 from tests.store.restores.test_restores import (  # noqa: F401
     SAVING,
@@ -145,6 +148,31 @@ def test_after_a_rewind_it_has_the_backups_steps_and_amendment(prepare, run, bac
     samebits.restore(backup, run)
     assert logged(run) == logged(backup)
     assert state_of(run).amendments == state_of(backup).amendments
+
+
+@pytest.mark.parametrize("way", ["restore", "recover"])
+def test_records_that_fit_in_no_one_entry_all_come_back(prepare, run, backup, monkeypatch, way):
+    monkeypatch.setattr("samebits.history.adoption._MOST_RECORD_BYTES", 700)
+    prepare(run, 9)
+    samebits.backup(run, backup)
+    samebits.rewind(run, 1)
+    samebits.restore(backup, run) if way == "restore" else samebits.recover(run, 9)
+    log = RunLog.open(run)
+    assert (
+        sum(bool(getattr(each.entry, "records", ())) for each in islice(log.newest_first(), 3)) > 2
+    )
+    assert logged(run) == logged(backup) and list(log.steps_after(0)) == list(range(1, 10))
+    assert all(step_record(log, step).step == step for step in range(1, 10))
+    prepare(run)
+    assert samebits.verify(run).ok and samebits.replay(run, job=small_job(), plain=True).ok
+
+
+def test_it_can_go_on_from_a_checkpoint_that_the_run_had_set_aside(prepare, run, backup):
+    prepare(run, 4)
+    samebits.backup(run, backup)
+    spoil(run, 4)
+    assert samebits.recover(run).step == 2 and samebits.backup(run, backup).ok
+    assert samebits.restore(backup, run, 4).step == 4 and samebits.verify(run).ok
 
 
 def test_it_tells_of_an_amendment_that_has_replaced_the_backups(prepare, run, backup):

@@ -77,7 +77,7 @@ def follow(log: RunLog) -> Iterator[StepRecord | Rewound | Amended]:
                 yield from (record for record in entry.records if record.step > shown)
                 shown = max(shown, entry.records[-1].step)
             elif isinstance(entry, Rewound):
-                shown = entry.records[-1].step if entry.records else entry.step
+                shown = max(entry.step, entry.records[-1].step) if entry.records else entry.step
                 yield entry
                 yield from entry.records or ()
             elif isinstance(entry, Amended):

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from itertools import accumulate
 from typing import NamedTuple
 
 import msgspec
@@ -11,7 +10,6 @@ from msgspec.structs import replace
 
 from samebits.errors import Damaged, Unavailable
 from samebits.history.candidates import Brought, Candidate, Candidates
-from samebits.results.record import StepRecord
 from samebits.store.checkpoints.chains import with_needed
 from samebits.store.checkpoints.folders import (
     last_generation,
@@ -19,6 +17,7 @@ from samebits.store.checkpoints.folders import (
 )
 from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.retention import kept_for_good
+from samebits.store.checkpoints.shards import batches
 from samebits.store.log.entries import Amended, Entry, Pinned, Rewound, RunState
 from samebits.store.log.histories import last_same_step
 from samebits.store.log.parts import Checkpoint
@@ -113,20 +112,19 @@ def take_up(log: RunLog, goal: Goal, chosen: Candidate, lost: Sequence[Fault]) -
     else:
         new = own
     new = replace(new, amendments=_amendments_for(log, goal, chosen.described or state))
-    records = _latest_that_fit(chosen.rewound_steps(log, common))
+    records = tuple(chosen.rewound_steps(log, common))
+    sizes = [len(msgspec.json.encode(each)) for each in records]
+    *earlier, last = [records[part] for part in batches(sizes, _MOST_RECORD_BYTES)] or [()]
     unrecorded = records[0].step - 1 if records else checkpoint.step
-    changes = _adopt(log, replace(entry, found=checkpoint, records=records or UNSET), new, goal)
+    changes = _adopt(log, replace(entry, found=checkpoint, records=last or UNSET), new, goal)
+    for part in earlier:  # These give up no step.
+        more = Rewound(log.state.step, reason, settles=True, records=part, reopens_voids=False)
+        append_alone(log, more)
     if common < unrecorded:
         changes.append(f"The log has no record of steps {common + 1} to {unrecorded}.")
     if records:
         changes.append(f"Took back the rewound steps up to {checkpoint.step}.")
     return changes or [reason]
-
-
-def _latest_that_fit(records: Sequence[StepRecord]) -> tuple[StepRecord, ...]:
-    sizes = accumulate(len(msgspec.json.encode(each)) for each in reversed(records))
-    fitting = sum(size <= _MOST_RECORD_BYTES for size in sizes)
-    return tuple(records[len(records) - fitting :])
 
 
 def _with_retention_of_both(own: RunState, new: RunState, chosen: Candidate) -> RunState:

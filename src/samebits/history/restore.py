@@ -171,7 +171,8 @@ def _log_of_a_cut_restore(log: RunLog, target: Store, step: int | None) -> RunLo
 
 
 def _whole_checkpoint(log: RunLog, step: int | None) -> Checkpoint:
-    latest, files = log.checkpoint(step), FileCheck(log.store, Depth.BLOCKS)
+    named = [each for each in restorable(log, step) if each.step == step] if step else []
+    latest, files = named[0] if named else log.checkpoint(step), FileCheck(log.store, Depth.BLOCKS)
     if problem := next(files.problems(latest), None):
         earlier = (each for each in reversed(log.state.checkpoints) if each.step < latest.step)
         whole = next(filter(files.is_whole, earlier), None)
