@@ -5,6 +5,7 @@ import json
 import os
 import threading
 import uuid
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -282,3 +283,17 @@ def test_a_plainer_server_takes_an_output_too(lab, monkeypatch, lacks):
     monkeypatch.setattr(requests.Requests, "signed", plainer)
     prepare("a.txt", lab.url), prepare("b.txt", lab.url, overwrite=True), prepare("b.txt", "new")
     assert lab.files() == here("new")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A bucket can't swap several files.")
+def test_a_kill_while_files_take_their_names_leaves_one_whole_output(lab, wire):
+    prepare("a.txt", "old"), prepare("b.txt", "new"), prepare("a.txt", lab.url)
+
+    def rule(number, url, send):
+        if "c.npy" not in lab.files():
+            raise Killed
+        return send()
+
+    with suppress(Killed):
+        wire.run(lambda: prepare("b.txt", lab.url, overwrite=True), rule)
+    assert lab.shown("") in (here("old"), here("new"))
