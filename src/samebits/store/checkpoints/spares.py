@@ -7,6 +7,8 @@ from msgspec import Struct
 
 from samebits.errors import Damaged
 from samebits.store.checkpoints.folders import checkpoint_in, saved_past_the_log, unkept_folders
+from samebits.store.checkpoints.frozen import damaged_frozen_shards
+from samebits.store.checkpoints.manifests import read_manifest
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.log.entries import Retired, RunState
 from samebits.store.log.parts import Checkpoint
@@ -19,11 +21,13 @@ class Spares(Struct, frozen=True):
 
     `too_late` is the step of the first that leaves the job no step to take. It is not `proven`.
     If some were saved `past_the_log`, only `recover` can take them up.
+    A run that `lacks_its_start` has frozen shards that its starting weights didn't rebuild.
     """
 
     proven: tuple[Checkpoint, ...] = ()
     too_late: int = 0
     past_the_log: bool = False
+    lacks_its_start: bool = False
 
 
 def find_spares(log: RunLog, before: int = 2**48) -> Spares:
@@ -48,7 +52,17 @@ def find_spares(log: RunLog, before: int = 2**48) -> Spares:
         tuple(c for c in proven if c.step < before),
         next((c.step for c in proven if before <= c.step < state.step), 0),
         bool(saved_past_the_log(store, state)),
+        has_one_chain(state) and _has_damaged_frozen_shards(log),
     )
+
+
+def _has_damaged_frozen_shards(log: RunLog) -> bool:
+    bases = (*log.state.full_checkpoints, *log.state.needed)
+    manifests = []
+    for base in (each for each in bases if not each.is_increment):
+        with suppress(Damaged):
+            manifests.append(read_manifest(log.store, base))
+    return bool(damaged_frozen_shards(log.store, manifests))
 
 
 def set_aside_for_rechecks(log: RunLog) -> tuple[Checkpoint, ...]:
@@ -73,6 +87,10 @@ def best_first(state: RunState, spares: Spares) -> list[Checkpoint]:
     return order
 
 
+def has_one_chain(state: RunState) -> bool:
+    return len({each.base or each.place for each in state.checkpoints}) == 1
+
+
 def starting_over(
     damaged: Mapping[Checkpoint, str], state: RunState, spares: Spares
 ) -> Retired | None:
@@ -81,8 +99,9 @@ def starting_over(
     That is for a run that has only one chain, which one file can break. To lose several takes a
     failing store or machine, and the user then chooses between a backup and the run's start.
     """
-    bases = {each.base or each.place for each in state.checkpoints}
-    if len(bases) != 1 or state.origin or spares.too_late or spares.past_the_log:
+    if not has_one_chain(state) or state.origin or spares.lacks_its_start:
+        return None
+    if spares.too_late or spares.past_the_log:  # Those save more time.
         return None
     return Retired(state.checkpoints, " ".join(dict.fromkeys(damaged.values())))
 
