@@ -17,6 +17,9 @@ The fleet's step reused lockstep's rules about hosts, which assume that a genera
 Seniority belongs to an agent, and not to a stay. Otherwise the oldest host would lose its standing by the very failure that it is to witness.
 It is the length of the log when the host was first named. The host carries it, so it needs no new key in the log, and outlasts leaders.
 
+One failure of an older host proves little, since a case lasts for a whole step. A schedule ended a job when a sound founder's rank was killed once, beside four newcomers whose ranks always were. So the older host must fail as often as would get it quarantined.
+Those four were never left out either, since each one's kill cleared the others' counts. That rule is for lockstep, where a random kill ends a whole generation.
+
 The first test of bad newcomers passed on the old code. They failed a second apart, so each was judged together with its predecessor's second failure, and made no new group. Three seconds apart, they ended the job.
 
 ## Tenures

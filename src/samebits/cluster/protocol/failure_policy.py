@@ -327,7 +327,8 @@ class FailurePolicy:
             return bool(witnesses) or not proven
         if not plan.fleet and (not proven or len(witnesses) > rule.groups):
             return True
-        return not self._seniors(plan).isdisjoint(case.witnesses)
+        by_chance = rule.allowed if plan.fleet else 0  # A fleet's case can last a long step.
+        return any(case.witnesses[name] > by_chance for name in self._seniors(plan))
 
     def _seniors(self, plan: GenerationPlan) -> set[str]:
         """The hosts that have served longest, of the proven ones if there are any."""
@@ -382,12 +383,14 @@ class FailurePolicy:
                 dismissed[name] = lasting_failure(trouble, most, case.step, trouble.failure.text)
         if dismissed:
             return Verdict(f"{cause}, so {some(list(dismissed))} had to leave", None, dismissed)
-        if first.kind == "killed":  # Kills that strike at random are no host's fault.
+        if first.kind == "killed" and not plan.fleet:  # Random kills are no host's fault.
             self.quarantine.forgive(way, but=troubles)
         out = {name for name in troubles if self.quarantine.strike(name, way, rule.allowed)}
         if case.groups >= rule.groups and case.tries >= rule.tries:
             # So that the work comes to older hosts. In a fleet, no other host is ended for that.
-            on_trial = list(troubles) if plan.fleet else self._newcomers(plan)
+            on_trial = (
+                troubles.keys() - self._seniors(plan) if plan.fleet else self._newcomers(plan)
+            )
             case.on_trial.update(on_trial)
             out.update(on_trial)
         return Verdict(cause + self.leave_out(sorted(out), text, self._cost(first)))

@@ -55,6 +55,24 @@ def test_newcomers_that_turn_bad_end_no_older_host(illness, count, min_hosts):
     assert not any(host.result for host in sound) and not restarted(world) & names(sound)
 
 
+@pytest.mark.parametrize("illness", ["crashes", "is killed"])
+def test_an_older_hosts_passing_fault_confirms_no_failure_of_newcomers(illness):
+    world = training(2)
+    sound, new = list(world.hosts), [Host(world, joining=True) for _ in range(4)]
+    go_on(world, 8)
+    with_leaves_of(world.hosts, 20.0)
+    world.run(2)
+    _, kind, error = illness = schedules.ILLNESSES[illness]
+    members(world)[0].ranks.trouble(kind, str(error), error.exit_code)
+    assert world.run(5, lambda: restarted(world) and all(host.ranks for host in sound))
+    with_leaves_of(sound, 20.0)
+    for at, host in enumerate(new):
+        host.excused = True
+        world.after(3 * at, setattr, host, "illness", illness)
+    go_on(world, 2, seconds=200)
+    assert not any(host.result for host in sound)
+
+
 def test_an_error_that_follows_a_step_reaches_the_oldest_host_and_ends_the_job():
     def sabotage(ranks, step):
         if step == bad_step:
