@@ -130,6 +130,8 @@ class Steering(Fleet):
 
     def _catch_up(self):
         """Else a step that was shown before a rewind could have other bits, and rightly so."""
+        # A slow `rewind` gives up steps that no probe has seen yet.
+        self._until(lambda: self._ask("entries"), "the log's entries")
         due = max([self._highest(), *(after or 0 for after, _ in self._in_force())])
         self._until(lambda: self._until(self._status, "a status").step > due, "it to catch up")
 
