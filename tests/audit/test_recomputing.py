@@ -56,7 +56,7 @@ def test_a_voided_checkpoint_accuses_no_run(tmp_path):
     samebits.train_reference(tmp_path / "job.toml", run, until=14, overrides=["checkpoint.every=7"])
     assert recomputed(run, 13, 13, ranks=1) == list(range(8, 14))
     sample = samebits.replay(run, sample=9, seed="words", ranks=1)
-    assert sample.ok and sample.stretches == 5  # The voided ones still cut, as seeds expect.
+    assert sample.ok and sample.stretches == 2  # The voided ones don't cut.
 
 
 @pytest.mark.parametrize("layout", LAYOUTS)
@@ -125,3 +125,21 @@ def test_the_data_of_the_way_round_can_be_brought(tmp_path):
     damage(now / "run", 12)
     assert recomputed(now / "run", 13, **both) == list(range(9, 15))
     assert samebits.inspect(now / "run", 13, **both).logged
+
+
+def test_a_sample_is_drawn_from_the_log_alone(tmp_path):
+    def drawn():
+        receipt = samebits.replay(fork, 1, sample=1, seed="words", ranks=1)
+        return receipt.head, receipt.stretches
+
+    run, fork, config = make_run(tmp_path), tmp_path / "fork", tmp_path / "job.toml"
+    samebits.rewind(run, 0)
+    samebits.train_reference(config, run, until=14, overrides=["checkpoint.every=7"])
+    samebits.fork(run, config, fork)
+    samebits.train_reference(config, fork, until=15)
+    first = drawn()
+    for checkpoint in RunLog.open(run).state.voided:
+        shutil.rmtree(run / checkpoint.folder)
+    assert drawn() == first
+    samebits.prune(run, [7])
+    assert drawn() == first and first[1] == 3

@@ -225,7 +225,7 @@ def test_a_replay_takes_the_layouts_settings(run):
 def test_a_receipt_names_the_logged_metrics_that_it_doesnt_vouch_for(run):
     assert samebits.replay(run, 5, 8, ranks=1).not_compared == ()
     rewrite(run, with_step(6, eval_loss=1.0))
-    rewrite(run, with_step(9, metrics={"eval/code/loss": 1.0, "weight_norm/head": 1.0}))
+    rewrite(run, with_step(9, metrics={"eval/code/loss": 1.0, "weight_norm/gone": 1.0}))
     assert samebits.replay(run, 9, ranks=1).not_compared == ("eval/*", "weight_norm/*")
     shown = command("replay", run, "--from", 5, "--to", 8, "--ranks", 1).stdout
-    assert "These metrics of the log were not compared: eval/*. `samebits eval --step`" in shown
+    assert "These metrics of the log were not compared: eval/*. If the held-out data has" in shown

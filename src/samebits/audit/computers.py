@@ -10,7 +10,7 @@ from samebits import config
 from samebits.arithmetic import selftest
 from samebits.arithmetic.machine import using_threads
 from samebits.audit.inputs import Mismatch
-from samebits.audit.scratch import Hosts, differs
+from samebits.audit.scratch import Hosts, are_alike, differs
 from samebits.audit.status import Run
 from samebits.cluster.events import Notice, Started
 from samebits.cluster.host.launch import require_counts, spread
@@ -20,7 +20,7 @@ from samebits.job import Job
 from samebits.layout.layout import HostShape
 from samebits.planning.choose import choose_layout
 from samebits.reference.trainer import Reference
-from samebits.results.record import StepRecord, redo_difference
+from samebits.results.record import StepRecord
 from samebits.store import open_store
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.log.run_log import RunLog
@@ -80,16 +80,25 @@ class Computers:
         self.overrides = config.dotted(tables)
 
     def compute(
-        self, job: Job, last: int, start: Start, on_step: OnStep, on_block: OnBlock | None = None
+        self,
+        job: Job,
+        evaluation: config.Evaluation,
+        last: int,
+        start: Start,
+        on_step: OnStep,
+        on_block: OnBlock | None = None,
     ) -> None:
         """Reports each step up to `last`. Then `on_block` gets the state."""
         steps = range(start[1].step + 1 if start else 1, last + 1)
         if self.hosts and steps:
             self.hosts.on_done = on_block and partial(_read_state, job, on_block)
+            self.hosts.settings = replace(self.hosts.settings, eval=evaluation)
             self.undecided.update(self.hosts.compute(job, last, start, on_step))
         else:
             here = self._in_this_process if self._plain else self._on_ranks
-            self._confirmed(partial(here, job, steps, start, on_block=on_block), on_step)
+            self._confirmed(
+                partial(here, job, evaluation, steps, start, on_block=on_block), on_step
+            )
 
     def _confirmed(self, compute: Callable[[OnStep], None], on_step: OnStep) -> None:
         """Computes steps, and repeats one that differs on each half of the cores.
@@ -104,7 +113,7 @@ class Computers:
             if record.step not in matched:
                 on_step(record)
                 matched[record.step] = record
-            elif redo_difference(record, matched[record.step]):
+            elif not are_alike(record, matched[record.step]):
                 self.undecided.add(record.step)
                 raise _Enough
             if record.step == last_in_question:
@@ -132,7 +141,13 @@ class Computers:
         return None
 
     def _on_ranks(
-        self, job: Job, steps: range, start: Start, on_step: OnStep, on_block: OnBlock | None
+        self,
+        job: Job,
+        evaluation: config.Evaluation,
+        steps: range,
+        start: Start,
+        on_step: OnStep,
+        on_block: OnBlock | None,
     ) -> None:
         host = HostShape(self.ranks, machine.core_count(), machine.available_memory())
         try:
@@ -140,12 +155,18 @@ class Computers:
         except NoMemory:
             layout = None
         if layout:
-            run_steps(job, layout, steps.stop - 1, start, on_step, on_block)
+            run_steps(job, layout, steps.stop - 1, start, on_step, on_block, evaluation)
         else:
-            self._in_this_process(job, steps, start, on_step, on_block)
+            self._in_this_process(job, evaluation, steps, start, on_step, on_block)
 
     def _in_this_process(
-        self, job: Job, steps: range, start: Start, on_step: OnStep, on_block: OnBlock | None
+        self,
+        job: Job,
+        evaluation: config.Evaluation,
+        steps: range,
+        start: Start,
+        on_step: OnStep,
+        on_block: OnBlock | None,
     ) -> None:
         """Computes steps with the reference trainer, which can keep its state on disk."""
         threads = self.wishes.threads or (1 if self._plain else machine.core_count())
@@ -155,8 +176,11 @@ class Computers:
             if self._on_event and (reference.footprint.disk or not self._plain):
                 way = reference.footprint.describe()
                 self._on_event(Notice(f"Memory is short, so the steps are computed in {way}."))
-            parts = take_steps(job, steps, lambda _: StepPart(reference.step()), reference.evaluate)
-            for part in parts:
+
+            def take_step(step: int) -> StepPart:
+                return StepPart(reference.step(evaluation.has_norms(step)))
+
+            for part in take_steps(job, steps, take_step, reference.evaluate, evaluation):
                 on_step(part.record)
         if on_block:
             for block, arrays in reference.state():
@@ -185,5 +209,5 @@ def _pop_settings(tables: config.Table, min_hosts: int | None) -> config.Setting
     )
     if min_hosts:
         given["cluster.min_hosts"] = min_hosts
-    defaults = {"checkpoint": {"keep": 2, "keep_every": 0}, "eval": {"norms_every": 0}}
+    defaults = {"checkpoint": {"keep": 2, "keep_every": 0}}
     return config.convert(config.override(defaults, given), config.Settings)

@@ -24,7 +24,7 @@ from samebits.store.fed_rows import LoggedRows
 from samebits.store.starting import stored_weights
 from samebits.text import printable
 
-Kind = Literal["data", "model code", "spec", "state"]
+Kind = Literal["data", "model code", "spec", "state", "metric"]
 
 
 class Difference(Struct, frozen=True):
@@ -74,9 +74,13 @@ class Inputs:
                 )
         keys = config.dotted(tables.get("data", {}))
         if any(names_held_out_files(key, value) for key, value in keys.items()):
-            raise Refused("A replay reads no held-out files, so leave out data.held_out.")
+            raise Refused(
+                "A replay reads held-out files where the run recorded them, or from your --config. "
+                "Leave out data.held_out, or give that too."
+            )
         self._finder = DataFinder(data, keys, memo, option="--data ")
         self._weights, self._model, self._memo = weights, tables.get("model", {}), memo
+        self.held_out: list[datasets.Dataset] = []
 
     def require_used(self, eras: Sequence[Era]) -> None:
         """Whatever was brought must be an input of some of these eras, or it isn't checked."""
@@ -105,6 +109,7 @@ class Inputs:
     def add(self, job: Job) -> None:
         """The inputs of a job whose spec has been compared."""
         self._finder.given, self._weights = job.data, job.weights
+        self.held_out = list(job.scored_sets.values())
 
     def job(self, era: Era, from_start: bool, fed: LoggedRows | None = None) -> Job:
         """A job that computes the steps of an era.

@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from samebits.audit.inputs import Difference
+from samebits.audit.measuring import measures_of
 from samebits.audit.signatures import require_intact
 from samebits.data.downloads import on_disk
 from samebits.errors import Refused
@@ -152,7 +153,8 @@ def check(
             foreign = "Its digests are not the ones that this log had at its head."
         else:
             for span in own:
-                vouched |= same.intersection(range(span.first, span.last + 1))
+                steps = same.intersection(range(span.first, span.last + 1))
+                vouched |= {step for step in steps if _adds_nothing(now[step], then[step])}
         found = receipt.difference
         # The run may have lost a step's record, and still have a later state that came from it.
         kept = (
@@ -163,10 +165,22 @@ def check(
         disputes = found is not None and (found.step not in then or found.step in unchanged)
         if found and found.step and found.step not in then and slot is not None:
             disputes = not _was_replaced(found.step, records, slot, now)
+        if found and found.kind == "metric" and found.step in same:
+            disputes = _adds_nothing(then[found.step], now[found.step])
         checked.append(Checked(name, receipt, foreign, disputes and not foreign))
     digests = {step: record.digest for step, record in now.items()}
     others = {*now, *range(origin + 1, state.step + 1)} - vouched  # A repair may have lost records.
     return Audits(tuple(checked), spans_of(vouched, digests), spans_of(others, digests))
+
+
+def _adds_nothing(record: StepRecord, other: StepRecord) -> bool:
+    """Whether another record of its step has all of its results. A digest covers only the state."""
+    names = "loss", "grad_norm", "tokens", "lr", "tokens_seen", "skipped", "worst"
+    if any(getattr(record, name) != getattr(other, name) for name in names):
+        return False
+    return (record.metrics | measures_of(record)).items() <= (
+        other.metrics | measures_of(other)
+    ).items()
 
 
 def _was_replaced(

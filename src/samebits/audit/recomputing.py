@@ -2,15 +2,17 @@
 
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from itertools import zip_longest
 
 from samebits.audit.computers import OnStep
 from samebits.audit.inputs import Inputs, Mismatch
+from samebits.audit.measuring import NOTHING, Measures, measures_of
 from samebits.audit.shared_starts import note_start, noted_starts
 from samebits.audit.stretches import Stretch
 from samebits.cluster.events import Notice
 from samebits.compat.old_skips import OldSkips
+from samebits.config import Evaluation
 from samebits.errors import Damaged, Refused
 from samebits.graph.blocks import Block
 from samebits.job import Job
@@ -32,14 +34,15 @@ from samebits.system import local_disk
 from samebits.training.local import OnBlock, Start
 
 # Computes a job's steps up to the given one, from a start. It reports each, and then the state.
-Compute = Callable[[Job, int, Start, OnStep, OnBlock | None], None]
+Compute = Callable[[Job, Evaluation, int, Start, OnStep, OnBlock | None], None]
 
 
 @dataclass(frozen=True)
 class Recomputer:
     """`matched` gets each step that has the log's bits. Hosts meet in the `scratch` store.
 
-    `not_compared` gathers the kinds of metric that the log has for those steps, and a replay lacks.
+    With `not_compared`, the whole of each record is compared, and it gathers the kinds of metric
+    that couldn't be.
     """
 
     inputs: Inputs
@@ -47,7 +50,7 @@ class Recomputer:
     matched: OnStep
     on_event: Callable[[Notice], None]
     scratch: Store | None = None
-    not_compared: set[str] = field(default_factory=set)
+    not_compared: set[str] | None = None
 
     def recompute_all(self, stretches: Sequence[Stretch]) -> None:
         for stretch, following in zip_longest(stretches, stretches[1:]):
@@ -99,12 +102,16 @@ class Recomputer:
         return job
 
     def _from(self, start: Start, job: Job, stretch: Stretch, on_block: OnBlock | None) -> Job:
-        old = OldSkips(job, stretch.steps)
+        measures = None
+        if self.not_compared is not None:
+            measures = Measures(job, stretch, start[1].step if start else 0, self.inputs.held_out)
+        old = OldSkips(measures.job if measures else job, stretch.steps)
 
         def compare(found: StepRecord) -> None:
-            self._compare(stretch, old.as_then(found))
+            self._compare(stretch, old.as_then(measures.as_logged(found) if measures else found))
 
-        self.compute(old.job, stretch.last, start, compare, on_block)
+        evaluation = measures.evaluation if measures else NOTHING
+        self.compute(old.job, evaluation, stretch.last, start, compare, on_block)
         return job
 
     def _carried(self, before: Stretch, job: Job, folder: str) -> Start:
@@ -126,7 +133,9 @@ class Recomputer:
     def _compare(self, stretch: Stretch, found: StepRecord) -> None:
         if logged := stretch.steps.get(found.step):
             compare_steps(logged, found)
-            self.not_compared.update(_kinds_not_compared(logged, found))
+            if self.not_compared is not None:
+                _compare_the_rest(logged, found)
+                self.not_compared.update(_kinds_not_compared(logged, found))
             self.matched(found)
         # Its entry was lost. The next step covers it, unless that starts from a checkpoint.
         elif (saved := stretch.digest_of(found.step)) not in (None, found.digest):
@@ -154,10 +163,26 @@ def _is_whole(stretch: Stretch, checkpoint: Checkpoint) -> bool:
 
 
 def _kinds_not_compared(logged: StepRecord, found: StepRecord) -> set[str]:
-    names = logged.metrics.keys() - found.metrics.keys()
-    if logged.eval_loss is not None:
-        names.add("eval/loss")
+    names = {*logged.metrics, *measures_of(logged)} - {*found.metrics, *measures_of(found)}
     return {name.partition("/")[0] + "/*" for name in names}
+
+
+def _compare_the_rest(logged: StepRecord, found: StepRecord) -> None:
+    """What a record has beside the results that `compare_steps` takes, and its times."""
+    measures = measures_of(logged)
+    pairs: dict[str, tuple[object, object]] = {}
+    for name, value in measures_of(found).items():
+        pairs[name] = value, measures[name]
+    for name in ("lr", "tokens_seen", "skipped", "worst"):
+        if (theirs := getattr(logged, name)) not in (None, ()):  # Early releases logged fewer.
+            pairs[name] = getattr(found, name), theirs
+    for name, (ours, theirs) in pairs.items():
+        if ours != theirs:
+            detail = (
+                f"Its {name} is {ours} here, and {theirs} in the log. The step's weights are the "
+                "same, and no later step depends on this number."
+            )
+            raise Mismatch("metric", detail, found.step)
 
 
 def compare_steps(logged: StepRecord, found: StepRecord) -> None:
@@ -188,7 +213,8 @@ def compare_steps(logged: StepRecord, found: StepRecord) -> None:
                 found.step,
                 redo_difference(found, logged),
             )
+    measures = measures_of(found)
     for name, ours in found.metrics.items():
-        if (theirs := logged.metrics.get(name)) != ours:
+        if name not in measures and (theirs := logged.metrics.get(name)) != ours:
             detail = f"Its {name} is {ours} here, and {theirs} in the log. All else is the same."
             raise Mismatch("state", detail, found.step)

@@ -29,7 +29,7 @@ from samebits.store.checkpoints.chains import chain_of
 from samebits.store.checkpoints.contents import CheckpointReader
 from samebits.store.checkpoints.manifests import manifest_name
 from samebits.store.checkpoints.shards import FROZEN_FOLDER
-from samebits.store.log.entries import Generation
+from samebits.store.log.entries import Generation, Members
 from samebits.store.log.lease import read_lease
 from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
@@ -81,6 +81,12 @@ def agree_on_head(scratch: Store, ours: Request, runs: Iterable[str]) -> Request
 
 def differs(step: int | None) -> Notice:
     return Notice(f"Step {step} differs. Computing it again, on half of the cores.")
+
+
+def are_alike(one: StepRecord, other: StepRecord) -> bool:
+    """Whether two of a replay's own tries of a step had the same results."""
+    results = [(each.eval_loss, each.metrics, each.worst) for each in (one, other)]
+    return not redo_difference(one, other) and results[0] == results[1]
 
 
 @dataclass
@@ -235,7 +241,7 @@ class Hosts:
         self.on_done = None  # It has had the last step's state.
         compute(last, again.append, _Tries(min(matched) - 1))
         known = (record for record in again if record.step <= last)
-        return set([x.step for x in known if redo_difference(x, matched[x.step])][:1])
+        return set([x.step for x in known if not are_alike(x, matched[x.step])][:1])
 
     def _compute_in(
         self,
@@ -302,9 +308,8 @@ class Hosts:
                 f"The replay was stopped at step {tried.done}. Run it again."
             ) from None
         finally:
-            log = RunLog(store)
-            for record in log.generations():
-                if isinstance(record.entry, Generation):
+            for record in RunLog(store).history():
+                if isinstance(record.entry, Generation | Members):
                     self.processors |= {host.machine for host in record.entry.hosts}
         if tried.done < last:
             raise Unavailable(f"{store.url} has no record of step {tried.done + 1}. Run it again.")

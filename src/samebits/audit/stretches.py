@@ -1,6 +1,6 @@
 """Which steps a replay computes, in which run, and from which checkpoints."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
 from math import inf
 from typing import NamedTuple
@@ -13,7 +13,7 @@ from samebits.errors import Damaged, Refused
 from samebits.results.record import StepRecord
 from samebits.store.checkpoints.manifests import manifest_name
 from samebits.store.checkpoints.retention import kept_for_good
-from samebits.store.log.entries import Amended, Rewound, RunState, Steps
+from samebits.store.log.entries import Amended, Generation, Rewound, RunState, Steps
 from samebits.store.log.parts import Checkpoint, Parent
 from samebits.store.log.records import Record
 from samebits.store.log.run_log import RunLog
@@ -37,6 +37,7 @@ class Stretch(NamedTuple):
     amendments: tuple[Amended, ...] = ()
     parents: Sequence[Run] = ()  # where its run's ancestors are, if they have moved
     then: RunState | None = None  # the state that `steps` are of, if the run may have left it
+    generations: Mapping[int, Generation] = {}  # by step, the one that committed its record
 
     @property
     def floor(self) -> int:
@@ -84,8 +85,10 @@ class Stretch(NamedTuple):
         return self._replace(first=step, last=step, amendments=earlier)
 
     def between_checkpoints(self) -> list["Stretch"]:
-        cuts = {c.step for c in self.checkpoints() if self.first <= c.step < self.last}
-        cuts &= self.steps.keys()
+        """Cut by the log alone, at the head of `steps`, so that a sample can be drawn again."""
+        state = self.then or self.log.state
+        kept = kept_for_good(state) if state.live else state.checkpoints
+        cuts = {c.step for c in kept if self.first <= c.step < self.last} & self.steps.keys()
         ends = pairwise([self.first - 1, *sorted(cuts), self.last])
         return [self._replace(first=before + 1, last=last) for before, last in ends]
 
@@ -159,10 +162,24 @@ def stretches_of(
     if last > log.state.first_step:
         steps = {record.step: record for record in committed(records)}
         state, first = last_good_state(records), max(first, log.state.first_step + 1)
+        generations = _generations_of(steps, records)
         while first <= last:
             end = min(last, state.boundary(first - 1) or last)
-            yield Stretch(log, steps, first, end, state.amendments_before(first), parents, state)
+            amendments = state.amendments_before(first)
+            yield Stretch(log, steps, first, end, amendments, parents, state, generations)
             first = end + 1
+
+
+def _generations_of(steps: dict[int, StepRecord], records: list[Record]) -> dict[int, Generation]:
+    """By step. A restored step has none, nor has one whose generation's entry was lost."""
+    found: dict[int, Generation] = {}
+    current = None
+    for entry in (record.entry for record in records):
+        if isinstance(entry, Generation):
+            current = entry
+        elif isinstance(entry, Steps) and current and current.number == entry.generation:
+            found |= {each.step: current for each in entry.records if steps.get(each.step) is each}
+    return found
 
 
 def require_parents(log: RunLog, parents: Sequence[Run]) -> None:

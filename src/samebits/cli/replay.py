@@ -65,7 +65,7 @@ def command(run: str, as_json: bool, **rest: Any) -> None:
     if result.not_compared:
         line = f"These metrics of the log were not compared: {first_few(result.not_compared, 10)}."
         if "eval/*" in result.not_compared:
-            line += " `samebits eval --step` measures held-out ones."
+            line += " If the held-out data has moved, bring it with --config or --script."
         say(printable(line))
     say(f"ok: steps {steps} are equal ({done})")
 

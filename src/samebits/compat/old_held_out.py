@@ -5,6 +5,7 @@ from samebits.data.held_out_leaks import files_read
 from samebits.data.table import held_out_rows
 from samebits.job.definition import Job
 from samebits.sources import Sources
+from samebits.store.log.entries import Generation
 from samebits.store.log.held_out import HeldOut, generations_of
 from samebits.store.log.run_log import RunLog
 
@@ -34,3 +35,13 @@ def may_lack_fingerprints(log: RunLog) -> bool:
     restarts = (each for each in generations_of(log) if each.number > 1 or log.state.origin)
     releases = (each.versions.get("samebits") for each in restarts)
     return not log.sources().edition or not {"0.2.0", "0.3.0"}.isdisjoint(releases)
+
+
+def records_its_passes(generation: Generation) -> bool:
+    """Whether the log says which rows a generation's held-out losses are of.
+
+    Up to release 0.6.0, the reference trainer didn't record its release.
+    """
+    if version := generation.versions.get("samebits"):
+        return version not in ("0.1.0", "0.2.0", "0.3.0")
+    return bool(generation.release)

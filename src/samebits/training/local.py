@@ -5,6 +5,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
+from samebits.config import Evaluation
 from samebits.graph.blocks import Block
 from samebits.job import Job
 from samebits.layout.layout import Layout
@@ -15,7 +16,7 @@ from samebits.store import open_store
 from samebits.store.checkpoints.manifests import Manifest
 from samebits.training import spawn
 from samebits.training.host_memory import HostMemory
-from samebits.training.loop import StepPart, take_steps
+from samebits.training.loop import StepPart, is_scored, take_steps
 from samebits.training.worker import Worker
 
 Result = TypeVar("Result")
@@ -59,10 +60,11 @@ def run_steps(
     start: Start = None,
     on_step: Callable[[StepRecord], None] | None = None,
     on_block: OnBlock | None = None,
+    evaluation: Evaluation | None = None,
 ) -> list[StepRecord]:
     """Run from `start` through step `until`. An exception from `on_step` ends the run at once.
 
-    `on_block` gets each block of the state after that step.
+    `on_block` gets each block of the state after that step. `evaluation` says what to measure.
     """
     records: list[StepRecord] = []
     steps = range(start[1].step + 1 if start else 1, until + 1)
@@ -71,8 +73,14 @@ def run_steps(
     wants_state = on_block is not None  # so that the ranks aren't handed the callback
 
     def train(worker: Worker) -> None:
+        def take_step(step: int) -> StepPart:
+            if evaluation is None:
+                return worker.step(step)
+            scored = is_scored(job, evaluation, step)
+            return worker.step(step, norms=evaluation.has_norms(step), scored=scored)
+
         tell = worker.process.tell
-        for part in take_steps(job, steps, worker.step, worker.evaluate):
+        for part in take_steps(job, steps, take_step, worker.evaluate, evaluation):
             tell(part)
         if wants_state:
             for block, arrays in worker.optimizer.blocks():
