@@ -118,6 +118,33 @@ def test_a_users_own_model_is_evaluated_in_a_scratch_store(tmp_path):
     assert samebits.evaluate(run, data, scratch=tmp_path / "s") == samebits.evaluate(run, data)
 
 
+class Stated:
+    fingerprint = "the same for all rows"
+
+    def __init__(self, fields):
+        self.fields = fields
+
+    def __len__(self):
+        return len(self.fields["x"])
+
+    def __getitem__(self, row):
+        return {name: values[row] for name, values in self.fields.items()}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("mixed", [False, True])
+def test_a_scratch_store_never_answers_for_a_row_that_has_changed(tmp_path, mixed):
+    def evaluate():
+        data = samebits.Mixture(a=(Stated(fields), 1)) if mixed else Stated(fields)
+        return samebits.evaluate(run, data, ranks=1, scratch=tmp_path / "s")
+
+    run, fields = classifier_run(tmp_path), points(203, 1)
+    assert evaluate() == evaluate()
+    fields["x"][101] += 1
+    with pytest.raises(samebits.Refused, match="differs in its evaluated data"):
+        evaluate()
+
+
 @pytest.mark.slow
 def test_other_work_is_refused_by_what_differs(model, tmp_path):
     samebits.score(model, ["one", "two"], scratch=tmp_path)

@@ -45,7 +45,7 @@ from samebits.inference.masks import (
 )
 from samebits.inference.ranks import RankState
 from samebits.inference.runner import Runner, runner_for
-from samebits.inference.scratch import Request
+from samebits.inference.scratch import FirstRows, Request
 from samebits.models.trained.model import Trained
 from samebits.results import held_out, metrics
 from samebits.runtime.likelihood import Term
@@ -211,7 +211,8 @@ def _score(
         term, unnamed = None, refusal.candidates  # The loss and the metrics need no choice.
     rows = len(dataset) if rows is None else min(rows, len(dataset))
     work = partial(_totals, graph, term, dataset, as_trained, unread)
-    request = Request({"evaluated data": (seal, as_trained), "term": number}, list[metrics.Total])
+    facts = {"evaluated data": (FirstRows(dataset, rows), as_trained), "term": number}
+    request = Request(facts, list[metrics.Total])
     parts = runner.over_rows(graph, rows, work, on_progress, request=request)
     loss, *rest = map(metrics.add, zip(*parts, strict=True))
     if not loss.targets:

@@ -31,7 +31,7 @@ from samebits.inference.lengths import MAX_POSITIONS, context_length, decoded_li
 from samebits.inference.masks import require_plain, require_within_mask, unread_fields
 from samebits.inference.ranks import Arrangement, RankState, micro_batch
 from samebits.inference.runner import Runner, StrPath, counting, runner_for
-from samebits.inference.scratch import Request
+from samebits.inference.scratch import FirstRows, Request
 from samebits.models.trained.model import Trained
 from samebits.runtime.likelihood import Term, read_by
 from samebits.system import shared
@@ -192,7 +192,7 @@ def _score_padded(
 ) -> list[Likelihood]:
     """Runs the training graph on whole rows."""
     layout = runner.arrange(trained.graph, math.ceil(len(data) / trained.graph.leaf_rows))
-    facts = {"scored data": data.seal(), "term": number, "greedy": greedy}
+    facts = {"scored data": FirstRows(data, len(data)), "term": number, "greedy": greedy}
     graph = runner.graph_for(runner.fields_of(data))
     term = _scored_term(runner.trained, graph, number)
     rows = _micro_batch_rows(runner, graph, term, len(data), layout)

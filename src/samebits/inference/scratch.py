@@ -10,6 +10,8 @@ import numpy as np
 from blake3 import blake3
 
 from samebits import __version__, text
+from samebits.data import Dataset
+from samebits.data.mixture import Joined
 from samebits.errors import Diverged, Refused
 from samebits.graph.graph import Graph
 from samebits.models.trained.model import Trained
@@ -18,6 +20,7 @@ from samebits.store.scratch import require_apart
 
 _HASH_BYTES = 32
 _DISPUTE = "dispute"
+_ROWS_AT_ONCE = 64
 
 
 class Request(NamedTuple):
@@ -25,6 +28,25 @@ class Request(NamedTuple):
 
     facts: Mapping[str, object]
     result: Any  # its type
+
+
+class FirstRows:
+    """So many rows of a dataset, as one of a request's facts."""
+
+    def __init__(self, dataset: Dataset, count: int) -> None:
+        self._dataset, self._count = dataset, count
+
+    def fingerprint(self) -> str:
+        """A class may state its old fingerprint for new rows, so such rows are read."""
+        seal = self._dataset.seal()
+        if not _is_stated(self._dataset):
+            return seal
+        hashed = blake3(seal.encode())
+        for first in range(0, self._count, _ROWS_AT_ONCE):
+            batch = self._dataset.read(np.arange(first, min(first + _ROWS_AT_ONCE, self._count)))
+            for name in sorted(batch):
+                hashed.update(batch[name].tobytes())
+        return hashed.hexdigest()
 
 
 class Results(NamedTuple):
@@ -112,11 +134,17 @@ class Scratch:
 
 
 def _hash(value: object) -> str:
-    return blake3(msgspec.msgpack.encode(value, enc_hook=_as_list)).hexdigest()
+    return blake3(msgspec.msgpack.encode(value, enc_hook=_as_builtins)).hexdigest()
 
 
-def _as_list(array: Any) -> object:
-    return np.asarray(array).tolist()
+def _is_stated(dataset: Dataset) -> bool:
+    if isinstance(dataset, Joined):
+        return any(map(_is_stated, dataset.sources.values()))
+    return dataset.sample_of_stated() is not None
+
+
+def _as_builtins(value: Any) -> object:
+    return value.fingerprint() if isinstance(value, FirstRows) else np.asarray(value).tolist()
 
 
 def _checksum(path: str, body: bytes) -> bytes:
