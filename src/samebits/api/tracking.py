@@ -11,7 +11,7 @@ import struct
 import time
 import warnings
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -45,6 +45,14 @@ class Call:
 CALL: ContextVar[Call | None] = ContextVar("call", default=None)
 
 
+@dataclass(frozen=True)
+class _Fill:
+    """Steps that were read from the log of a `run`, whose job may have written later ones."""
+
+    run: str
+    records: Sequence[StepRecord]
+
+
 class TensorBoard:
     """A callback for `on_step`. Close it, or use it in a `with` block.
 
@@ -59,7 +67,7 @@ class TensorBoard:
         self._folder, self._warn = disk_path(folder).absolute(), warn
         self._files = _EventFiles(self._folder)
         # Steps, voids by their last step, and None before a step that can't be late.
-        self._pending: deque[StepRecord | int | None] = deque(maxlen=_MOST_PENDING)
+        self._pending: deque[StepRecord | _Fill | int | None] = deque(maxlen=_MOST_PENDING)
         self._call: Call | None = None
         self._tried = -math.inf
         self._failing = False
@@ -77,6 +85,11 @@ class TensorBoard:
     def void(self, step: int) -> None:
         """Drop the steps after `step` now. It matters if the job stops before they come again."""
         self._pending.append(step)
+        self._try_to_write()
+
+    def fill(self, run: str, records: Sequence[StepRecord] = ()) -> None:
+        """Add steps from a run's log, and drop those that it has given up. All others stay."""
+        self._pending.append(_Fill(run, records))
         self._try_to_write()
 
     def close(self) -> None:
@@ -116,6 +129,9 @@ class TensorBoard:
                     self._files.is_current = True
                 elif isinstance(first, int):
                     self._files.add(first + 1, {})
+                elif isinstance(first, _Fill):
+                    self._drop_given_up(first.run, math.inf)
+                    self._files.merge(first.records)
                 else:
                     if self._call and self._call.run and not self._files.goes_on_to(first.step):
                         self._drop_given_up(self._call.run, first.step)
@@ -123,7 +139,7 @@ class TensorBoard:
                 self._pending.popleft()
             self._files.put_back()
 
-    def _drop_given_up(self, run: str, before: int) -> None:
+    def _drop_given_up(self, run: str, before: float) -> None:
         """Drops the steps that were rewound or voided while no writer was there to hear of it."""
         if not (shown := self._files.steps_before(before)):
             return
@@ -133,6 +149,7 @@ class TensorBoard:
                 latest = shown[-count:]
                 logged = log.steps_after(latest[0] - 1)
                 stale = [n for n in latest if n in logged and not self._files.shows(logged[n])]
+                stale += [n for n in latest if n > log.state.step]
                 if stale[:1] != latest[:1] or count >= len(shown):
                     break
                 count *= 8
@@ -178,11 +195,32 @@ class _EventFiles:
         self._own = (step, summary) if scalars else None
         self.is_current = False
 
+    def merge(self, records: Iterable[StepRecord]) -> None:
+        """Shows these steps among the others. One that only took another time stays as it is."""
+        self._catch_up()
+        new = {each.step: each for each in records if not self._has_results_of(each)}
+        first = min(new, default=math.inf)
+        kept = {step: each for step, each in self._shown.items() if step > first}
+        for step in sorted({*new, *kept}):
+            if record := new.get(step):
+                self._add(step, record.scalars(), self._catch_up(), record.time or None)
+            else:
+                self._add(step, self._decode(kept[step]), self._catch_up())
+
+    def _has_results_of(self, record: StepRecord) -> bool:
+        def results(summary: bytes) -> Scalars:
+            return {
+                tag: x for tag, x in self._decode(summary).items() if not tag.startswith("speed/")
+            }
+
+        ours = self._encode(record.scalars()).SerializeToString()
+        return results(self._shown.get(record.step, b"")) == results(ours)
+
     def goes_on_to(self, step: int) -> bool:
         """Whether this writer's present call has added the step before."""
         return not self.is_current and self._own is not None and self._own[0] == step - 1
 
-    def steps_before(self, step: int) -> list[int]:
+    def steps_before(self, step: float) -> list[int]:
         self._catch_up()
         return [each for each in self._shown if each < step]
 
@@ -193,7 +231,7 @@ class _EventFiles:
         ours = self._encode({tag: x for tag, x in record.scalars().items() if tag in _TELLING})
         return all(theirs.get(value.tag) == value.SerializeToString() for value in ours.value)
 
-    def drop_from(self, step: int, before: int) -> None:
+    def drop_from(self, step: int, before: float) -> None:
         self._lifted |= {at: each for at, each in self._shown.items() if at >= before}
         self._add(step, {}, self._catch_up())
         self.put_back()
@@ -204,8 +242,7 @@ class _EventFiles:
         for step in sorted(self._lifted):
             whole = self._catch_up()
             if step > self._last_step():
-                values = self._summary.FromString(self._lifted[step]).value
-                self._add(step, {each.tag: each.simple_value for each in values}, whole)
+                self._add(step, self._decode(self._lifted[step]), whole)
         self._lifted = {}
 
     def _is_late(self, step: int, summary: bytes) -> bool:
@@ -218,7 +255,9 @@ class _EventFiles:
         if self._own is None or (summary and step != self._own[0] + 1):
             return hash((step, summary)) in self._dropped
         in_line = not self._shown or self._shown.get(self._own[0]) == self._own[1]
-        return not in_line or (bool(summary) and step in self._shown)
+        # While a job redoes its steps, `fill` may bring back their first tries.
+        is_taken = step in self._shown and hash((step, self._shown[step])) not in self._dropped
+        return not in_line or (bool(summary) and is_taken)
 
     def _add(self, step: int, scalars: Scalars, whole: bool, when: float | None = None) -> None:
         summary = self._encode(scalars)
@@ -308,6 +347,9 @@ class _EventFiles:
 
     def _encode(self, scalars: Scalars) -> Any:
         return self._summary(value=[{"tag": tag, "simple_value": x} for tag, x in scalars.items()])
+
+    def _decode(self, summary: bytes) -> Scalars:
+        return {each.tag: each.simple_value for each in self._summary.FromString(summary).value}
 
     def _append(self, name: str, events: list[Any]) -> None:
         with (self._folder / name).open("ab") as file:

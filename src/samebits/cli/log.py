@@ -56,7 +56,8 @@ def command(
     steps = history.steps_of(log, first, last, parents, timed=True)
     with ExitStack() as stack:
         board = stack.enter_context(TensorBoard(tensorboard, warn=_refuse)) if tensorboard else None
-        _chart(board, [*steps, Rewound(log.state.step)])  # The folder may show voided steps.
+        if board:
+            board.fill(run, steps)
         if as_json:
             _write(map(_json, steps))
         else:
@@ -67,15 +68,10 @@ def command(
             elif item.step >= (first or 1):
                 item = replace(item, time=round(time.time(), 3))  # within a poll of its entry's
                 _write([_json(item) if as_json else _line(item)])
-            _chart(board, [item])
-
-
-def _chart(board: TensorBoard | None, items: Iterable[Item]) -> None:
-    for item in items:
-        if board and isinstance(item, StepRecord):
-            board(item)
-        elif board and isinstance(item, Rewound):
-            board.void(item.step)
+            if board and isinstance(item, StepRecord):
+                board(item)
+            elif board and isinstance(item, Rewound):
+                board.fill(run)
 
 
 def _refuse(problem: str) -> None:
