@@ -9,6 +9,7 @@ import pytest
 
 import samebits
 from samebits.config import read_tables
+from samebits.optim.state_shards import shards_of
 from tests import jobs
 from tests.fleet import switch
 
@@ -116,3 +117,31 @@ def test_a_fleets_traffic_grows_with_its_parcels_and_not_with_its_leaves(monkeyp
     switch.turn_on(monkeypatch.setattr)
     few, many = (plan(FLEET | {"train.batch": n}).now.traffic for n in (4, 400))
     assert few < many < 4 * few
+
+
+@pytest.mark.parametrize("is_a_fleet", [False, True])
+def test_packed_documents_cost_about_what_rows_of_their_length_do(
+    tmp_path, monkeypatch, is_a_fleet
+):
+    def seconds(seq, **more):
+        keys = {"data.seq": seq, "train.batch": 4 * 8192 // seq, "train.leaf_rows": 8192 // seq}
+        found = samebits.plan(config, **HOSTS, memory=64, overrides=FLEET | keys | more)
+        assert (found.now.why_no_fleet is None) == is_a_fleet
+        return found.now.compute_seconds
+
+    np.save(tmp_path / "tokens.npy", np.arange(100_000, dtype=np.uint16) % 128)
+    (config := tmp_path / "job.toml").write_text(
+        'model = {kind = "llama", dim = 32, layers = 2, heads = 2, ffn = 64, vocab = 128}\n'
+        'data = {files = "tokens.npy"}\ntrain = {steps = 2}\n'
+    )
+    if is_a_fleet:
+        switch.turn_on(monkeypatch.setattr)
+    packed = seconds(8192, **{"data.documents": 0})
+    assert packed == pytest.approx(seconds(128), rel=0.1) and seconds(8192) > 5 * packed
+
+
+def test_a_fleet_makes_a_request_for_each_shard_in_every_step(monkeypatch):
+    switch.turn_on(monkeypatch.setattr)
+    found, shards = plan(), len(shards_of(jobs.small_job(**FLEET).spec))
+    a_step = found.saving[1].requests_a_day * found.now.step_seconds / 86400
+    assert shards <= a_step <= 2 * shards

@@ -35,6 +35,7 @@ from samebits.job.startable import require_startable
 from samebits.layout.layout import HostShape, Layout
 from samebits.layout.stages import Stage
 from samebits.layout.timing import Speeds
+from samebits.optim.state_shards import shards_of
 from samebits.planning.core_rates import usual_gflops
 from samebits.planning.costs import (
     LOGGED_BYTES,
@@ -45,6 +46,7 @@ from samebits.planning.costs import (
     slowdown,
 )
 from samebits.planning.moves import Earlier
+from samebits.planning.packing import as_packed
 from samebits.planning.placing import place
 from samebits.planning.remedies import MOST_HOSTS, MOST_RANKS, remedy
 from samebits.planning.steps import expected_step
@@ -139,12 +141,13 @@ def plan(
     gflops = rates.core_gflops or usual_gflops(spec.train.precision, wishes.isa)
     rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
     settings = replace(settings, layout=wishes)
+    priced = as_packed(spec, job.data)
 
     def situation(shapes: list[HostShape], earlier: Earlier | None = None) -> Situation:
         if not (why := choice.why_not(job, settings, shapes, has_checkpoint=False)):
-            return _as_a_fleet(spec, wishes, shapes, rates)
+            return _as_a_fleet(spec, priced, wishes, shapes, rates)
         layout = place(job, spec, shapes, wishes, resizing=bool(earlier), earlier=earlier)
-        return replace(_situation(spec, layout, shapes, rates), why_no_fleet=why)
+        return replace(_situation(spec, priced, layout, shapes, rates), why_no_fleet=why)
 
     try:
         now = situation(shapes)
@@ -218,13 +221,13 @@ def _bill(
 
 
 def _as_a_fleet(
-    spec: Spec, wishes: LayoutWishes, shapes: list[HostShape], rates: Rates
+    spec: Spec, priced: Spec, wishes: LayoutWishes, shapes: list[HostShape], rates: Rates
 ) -> Situation:
     hosts, leaves, cores = len(shapes), spec.graph.leaves, shapes[0].cores
     (shape,) = set(filter(None, choice.shapes_for(spec, shapes, wishes)))
     memory, sent = memory_of(spec, shape, hosts), projection.traffic(spec, shape, hosts, leaves)
     step = partial(
-        projection.expected_step, spec, shape, cores, rates.of_hosts(hosts), rates.byte_seconds
+        projection.expected_step, priced, shape, cores, rates.of_hosts(hosts), rates.byte_seconds
     )
     zones = zone_shares((each.zone, 1) for each in shapes)
     return Situation(
@@ -249,16 +252,19 @@ def _advice(spec: Spec, hosts: int) -> str | None:
     return None
 
 
-def _situation(spec: Spec, layout: Layout, shapes: list[HostShape], rates: Rates) -> Situation:
+def _situation(
+    spec: Spec, priced: Spec, layout: Layout, shapes: list[HostShape], rates: Rates
+) -> Situation:
     costs, host = CostModel(spec, layout), shapes[0]
     replicas = _fewest_replicas(layout)
     busiest = -(-spec.graph.leaves // replicas)
     if not layout.stages:
         busiest = max(map(costs.assignment.leaves_of, range(replicas)))
     cores = min(max(layout.threads), host.cores / max(layout.ranks))
-    leaf = leaf_seconds(spec.graph, layout, 1e9) * slowdown(layout, cores)
+    leaf = leaf_seconds(priced.graph, layout, 1e9) * slowdown(layout, cores)
     speeds = Speeds(tuple(leaf / x for x in rates.of_hosts(len(layout.ranks))), rates.byte_seconds)
-    step = partial(expected_step, costs, speeds, rates.jitter, host.cores)
+    timed = costs if priced is spec else CostModel(priced, layout)
+    step = partial(expected_step, timed, speeds, rates.jitter, host.cores)
     seconds = {leaves: step(leaves).total for leaves in spec.ramp_leaves}
     memory = max(map(costs.memory, costs.hosts), key=sum)._asdict()
     if costs.sampler_bytes:
@@ -348,7 +354,10 @@ def _saving(spec: Spec, settings: Settings, now: Situation, rates: Rates, a_day:
         return now.layout.size * math.ceil(nbytes / now.layout.size / SHARD_BYTES)
 
     written = saves * size + _DAY / step * sums
-    requests = saves * shards(size) + _DAY / increments_apart * shards(sums)
+    if now.why_no_fleet:
+        requests = saves * shards(size) + _DAY / increments_apart * shards(sums)
+    else:  # Every step and every save has a file for each shard of the state that trains.
+        requests = (saves + _DAY / step) * sum(each.info.trainable for each in shards_of(spec))
     kept = interval / (interval + stall) * max(0, 1 - a_day * lost / _DAY)
     return Saving(interval, int(written), int(requests), lost, kept)
 
