@@ -7,6 +7,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+import samebits
 from samebits.store import open_store
 from samebits.store.checkpoints.manifests import manifest_name, read_manifest
 from samebits.store.checkpoints.shards import Draft, read_shard
@@ -134,3 +135,18 @@ def test_a_late_host_follows_those_that_compute_from_a_deleted_checkpoint(run, a
     for host in *hosts, late:
         assert "ok: steps 5 to 7 are equal (3 steps recomputed)" in host.ends_with(0)
     assert [path.name for path in (tmp_path / "run").glob("steps-*")] == ["steps-5-to-7"]
+
+
+def test_a_fleets_held_out_losses_and_norms_are_compared(run, tmp_path):
+    (folder := tmp_path / "scored").mkdir()
+    scored = FleetRun(folder)
+    scored.launchers = run.launchers  # so that the fixture ends them
+    scored.overrides += ("data.held_out=9", "eval.every=2", "eval.norms_every=1")
+    scored.train(2, 2, "--until=4").ends_with(0)
+    audited = folder / "run"
+    receipt = samebits.replay(audited, 1, 4, ranks=1)
+    assert scored.state.current.fleet and (receipt.result, receipt.not_compared) == ("equal", ())
+    rewrite(audited, with_step(4, eval_loss=1.0))
+    for host in [replay(run, audited, 1, 4) for _ in range(2)]:
+        assert "The metric differs at step 4. Its eval/loss" in host.ends_with(4)
+    assert all(each.fleet for each in logged(run, 1, 4, Generation))

@@ -8,7 +8,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import Terminate
 from samebits.cluster.protocol.commit_tracker import CommitTracker, History
 from samebits.cluster.protocol.time_kept import RecentTimes, TimeKept
-from samebits.config import Checkpoints
+from samebits.config import Checkpoints, Train
 from samebits.results.record import StepRecord
 from samebits.results.times import Times
 from samebits.store.log.entries import Steps
@@ -75,6 +75,19 @@ def test_passes_during_the_load_are_counted_once():
         for host in plan.workers:
             tracker.add(host, report, now)
     assert tracker.time_kept.times == Times(kept=110, starting=6)
+
+
+@pytest.mark.parametrize(("steps", "amended", "left"), [(10, 10, 4 + 5 * 16), (10, 12, 4 + 7 * 16)])
+def test_the_time_left_follows_the_ramp_and_the_amended_length(steps, amended, left):
+    plan, train = fleet(1).leader.ranks.plan, Train(steps, 1024, leaf_rows=1, ramp=((5, 64),))
+    tracker = CommitTracker(
+        plan, History({}, [], steps=steps, train=train, amended_steps=amended), 0
+    )
+    step = m.Stepped(plan.generation, StepRecord(1, 1.0, 1.0, 1, 1.0, ""), bytes(64))
+    for now, report in (0, m.Ready(plan.generation)), (1, step):
+        for host in plan.workers:
+            tracker.add(host, report, now)
+    assert tracker.steps[0].times.left == left
 
 
 def test_a_held_out_pass_after_a_restart_is_no_loss():

@@ -378,6 +378,9 @@ class Leader:
             setup.steps,
             setup.has_held_out,
             self._recent_times,
+            # The placement has read it by now.
+            setup.fleet_planner.spec().train if setup.fleet_planner else None,
+            setup.steps_in(self._log.state),
         )
         if isinstance(kind, Fleet):
             self._committer = self._begin_fleet(begin, kind, history)

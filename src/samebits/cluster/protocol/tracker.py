@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.cluster.protocol.time_kept import STEPS_TIMED, RecentTimes, TimeKept
+from samebits.config import Train
 from samebits.errors import Diverged
 from samebits.results.held_out import is_due
 from samebits.results.record import StepRecord, redo_difference
@@ -30,7 +31,8 @@ class History(NamedTuple):
 
     `logged` has the records of the committed steps that it computes again. `costs` has the last few
     saves', and outlasts the generation. `streaks` are its log entry's. `times` are the run's so
-    far, and `steps` is the run's length.
+    far. `steps` is the run's first length, and `amended_steps` its present one. `train` is that of
+    the generation's spec.
     """
 
     logged: dict[int, StepRecord]
@@ -40,6 +42,8 @@ class History(NamedTuple):
     steps: int = 0
     has_held_out: bool = False
     recent_times: RecentTimes | None = None
+    train: Train | None = None
+    amended_steps: int = 0
 
 
 class Tracker:
@@ -67,6 +71,7 @@ class Tracker:
         self._logged = history.logged
         self._has_held_out = history.has_held_out
         self._length = history.steps
+        self._train, self._last_step = history.train, history.amended_steps or history.steps
         recent_times = history.recent_times or RecentTimes()
         self.time_kept = TimeKept(history.times, len(self.workers), recent_times, now)
         self._passed = Passed(0)  # with `steps`
@@ -153,8 +158,22 @@ class Tracker:
         self._stalls_timed = self.stalls
         self.time_kept.on_step(record, stalled, self.is_scored(record.step), self.stepped_at)
         times = self.time_kept.times
-        left = max(self._length - record.step, 0) * usual
+        recent = zip(range(record.step, 0, -1), reversed(self._step_seconds), strict=False)
+        pace = median_low(seconds / self._work(step - 1, step) for step, seconds in recent)
+        left = self._work(record.step, self._last_step) * pace
         return replace(times, left=round(left / (times.shares().get("kept") or 1), 3))
+
+    def _work(self, after: int, last: int) -> int:
+        """Some steps' leaves. A step with fewer than one for each replica is no quicker."""
+        if self._train is None:
+            return max(last - after, 0)
+        replicas = sum(self.plan.ranks) // self.plan.layout.get("tp", 1)
+        work = 0
+        for through, rows in (*self._train.ramp, (last, self._train.batch)):
+            steps = max(min(through, last) - after, 0)
+            work += steps * max(rows // self._train.leaf_rows, replicas)
+            after += steps
+        return work
 
     def _on_whole(self, record: StepRecord, checks: Round | None) -> None:
         logged = self._logged.pop(record.step, None)
