@@ -238,6 +238,10 @@ class Trace(Section, frozen=True):
     def has(self, step: int) -> bool:
         return self.first is not None and self.first <= step <= (self.last or self.first)
 
+    def after(self, step: int) -> "Trace":
+        """What is left to trace once `step` is past."""
+        return self if (self.last or self.first or 0) > step else Trace(starts=self.starts)
+
 
 class Settings(Section, frozen=True):
     """Everything that may change at a restart without changing a bit."""

@@ -146,6 +146,18 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
         is_mixed = bool(self.mixture)
         return replace(self, carried_shares=is_mixed, separate_shuffles=is_mixed)
 
+    def with_the_newest_sums(self) -> "Spec":
+        """This spec with the rules by which a new run adds integer sums, if it has those."""
+        has_sums = self.graph.integer_sums
+        return replace(
+            self,
+            use_offsets=self.shares_integer_sums,
+            median_quanta=has_sums,
+            unbiased_sums=has_sums,
+            uncapped_sums=has_sums,
+            judged_sums=has_sums,
+        )
+
     def shuffle(self, data: str, source: str | None = None) -> str:
         """The name of the permutation that orders the dataset with this fingerprint."""
         source = source or next((x.name for x in self.mixture if x.data == data), None)

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from samebits import Optimizer
+from samebits.cluster.host import planner
 from samebits.config import Checkpoints, LayoutWishes, Settings, Trace
 from samebits.fleet import choice
 from samebits.job import load
@@ -82,3 +83,11 @@ def test_only_slow_leaves_of_many_tokens_on_several_hosts_pay(monkeypatch):
     assert not serves(long)
     monkeypatch.setattr(choice, "SLOW_LEAF_FLOPS", 0)
     assert serves(long) and not serves(long, hosts=[HOST]) and not serves(a_job(seq=64))
+
+
+@pytest.mark.parametrize(("trace", "last"), [(Trace(first=3), 3), (Trace(first=3, last=5), 5)])
+def test_a_trace_keeps_a_job_in_lockstep_only_until_it_is_past(tiny_jobs, monkeypatch, trace, last):
+    monkeypatch.setattr(planner, "host_shapes", list)
+    plans = planner.Planner(a_job(), None, lambda: Settings(trace=trace), tuple)
+    assert plans.why_not([HOST, HOST], last - 1) == "it has trace.first"
+    assert plans.why_not([HOST, HOST], last) is None

@@ -22,15 +22,14 @@ from samebits.job import Job
 from samebits.job.amended import HostJob
 from samebits.job.data_finder import DataFinder, Era, OtherData, eras_of, memo_of, moved
 from samebits.job.deferred_weights import deferred_weights
+from samebits.job.in_force import OF_THE_CLUSTER, InForce
 from samebits.models.trained import lineage
 from samebits.sources import Sources
 from samebits.spec import Place, vocab_of
 from samebits.store import Store
-from samebits.store.log.held_out import HeldOut, held_out_for
+from samebits.store.log.held_out import HeldOut
 from samebits.store.log.run_log import RunLog
 from samebits.store.starting import stored_weights
-
-_OF_THE_CLUSTER = ("layout.", "cluster.min_hosts")
 
 
 def stored_job(
@@ -90,9 +89,11 @@ def from_the_run(
     Its layout and its least number of hosts hold only for a host that is `joining` it.
     """
     log = RunLog.open(run, timeout)
-    last = log.state.current.settings if log.state.current else (log.sources().settings or {})
+    eras = eras_of(log)
+    era = _next_era(eras)
+    last = InForce.next_in(era).own_settings
     if not joining:
-        last = {key: last[key] for key in last if not key.startswith(_OF_THE_CLUSTER)}
+        last = {key: last[key] for key in last if not key.startswith(OF_THE_CLUSTER)}
     if "layout.isa" in log.state.settings:  # An amended one holds only on the hosts that have it.
         last = {key: last[key] for key in last if key != "layout.isa"}
     tables = config.override(config.override({}, last), overrides)
@@ -114,8 +115,8 @@ def from_the_run(
         )
     files = {key: value for key, value in keys.items() if names_held_out_files(key, value)}
     keys = {key: value for key, value in keys.items() if key not in files}
-    eras, memo = eras_of(log), memo_of(log)
-    era, finder = _next_era(eras), DataFinder(None, keys, memo)
+    memo = memo_of(log)
+    finder = DataFinder(None, keys, memo)
     with _refusing_others():
         finder.require_used(eras)
         weights = named_weights(eras, model, memo) if model else None
@@ -178,8 +179,8 @@ def _hold_out(job: Job, held_out: Any, sets: Mapping[str, Any]) -> None:
 
 def _hold_out_as_last_time(job: Job, era: Era, keys: Table, files: Table, sets: Table) -> HeldOut:
     """`files` and `sets` are keys that name other held-out data, and `keys` the rest of [data]."""
-    log, vocab, training = era.log, vocab_of(era.spec), era.sources.data
-    last = held_out_for(log, era.sources, log.state.current, search="held_out" not in files)
+    vocab, training = vocab_of(era.spec), era.sources.data
+    last = InForce.next_in(era).held_out(search="held_out" not in files)
     tokenizer = {"tokenizer": keys["tokenizer"]} if "tokenizer" in keys else {}
     table, held_out = None, held_out_rows(job.data)
     if last.table or files:

@@ -27,7 +27,7 @@ from samebits.config import Cluster, Overrides, Settings
 from samebits.data.bucket import file_at
 from samebits.data.downloads import on_disk
 from samebits.data.memo import afresh, confirmed
-from samebits.errors import Damaged, Unavailable
+from samebits.errors import Damaged, Refused, Unavailable
 from samebits.history.interject import interject
 from samebits.history.overlap import require_untrained, with_samples
 from samebits.history.parent_steps import require_proven_origin
@@ -35,10 +35,11 @@ from samebits.history.vouch import log_dropped_endings
 from samebits.inference.feeder import with_a_feeder
 from samebits.job import Job, resolve
 from samebits.job.amended import HostJob, for_the_run, has_spec
-from samebits.job.data_finder import eras_of, memo_of
+from samebits.job.data_finder import era_after, eras_of, memo_of
 from samebits.job.deferred_weights import deferred_weights
 from samebits.job.differences import require_the_runs_data
 from samebits.job.feeding import require_a_function, require_a_whole_model
+from samebits.job.in_force import InForce
 from samebits.job.infinities import require_no_nan_from_infinities
 from samebits.job.inheriting import as_it_was_forked
 from samebits.job.resuming import require_same_model, resuming
@@ -98,6 +99,7 @@ def train(
     require_counts(ranks=ranks, hosts=hosts, until=until)
     named = _named_keys(job, overrides)
     job, settings = _prepare(job, run, overrides, on_event, hosts=hosts, tp=tp, threads=threads)
+    settings = _for_own_hosts(settings, run, hosts)
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
     require_a_function(job, open_store(run), until)
     require_a_whole_model(job, (own >= (settings.layout.tp or 1) for own in spread(ranks, hosts)))
@@ -143,27 +145,61 @@ def join(
     options = {"layout.tp": tp, "layout.threads": threads, "cluster.min_hosts": min_hosts}
     named = _named_keys(job, overrides) | {key for key in options if options[key] is not None}
     inherits = job is None
-    job, settings = _prepare(job, run, overrides, on_event, joining=True, tp=tp, threads=threads)
-    if min_hosts is not None:
-        settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
-    amended = RunLog.open(run, settings.cluster.timeout).state.settings if inherits else {}
-    layout = with_given(settings, amended).layout
-    with feed_server(job, settings.cluster.watchdog) as (served, feed):
-        return run_hosts(
-            served,
-            settings,
-            fspath(run),
-            [ranks or default_ranks(layout.tp, layout.threads)],
-            until=until,
-            address=address,
-            secret_file=None if secret_file is None else Path(secret_file),
-            joining=True,
-            notices=watched,
-            named=named,
-            inherits=inherits,
-            feed=feed,
-            on_event=listener(on_step, on_event, open_store(run).url),
+    prepare = partial(_prepare, job, run, overrides, on_event, joining=True, tp=tp, threads=threads)
+
+    def take_part(job: Job, settings: Settings) -> Outcome:
+        if min_hosts is not None:
+            settings = replace(settings, cluster=replace(settings.cluster, min_hosts=min_hosts))
+        amended = RunLog.open(run, settings.cluster.timeout).state.settings if inherits else {}
+        layout = with_given(settings, amended).layout
+        with feed_server(job, settings.cluster.watchdog) as (served, feed):
+            return run_hosts(
+                served,
+                settings,
+                fspath(run),
+                [ranks or default_ranks(layout.tp, layout.threads)],
+                until=until,
+                address=address,
+                secret_file=None if secret_file is None else Path(secret_file),
+                joining=True,
+                notices=watched,
+                named=named,
+                inherits=inherits,
+                feed=feed,
+                on_event=listener(on_step, on_event, open_store(run).url),
+            )
+
+    first, settings = prepare()
+    try:
+        return take_part(first, settings)
+    except Refused:
+        if isinstance(first, HostJob) or not (fitted := _fitted_anew(prepare, first)):
+            raise
+    return take_part(*fitted)
+
+
+def _fitted_anew(
+    prepare: Callable[[], tuple[Job, Settings]], first: Job
+) -> tuple[Job, Settings] | None:
+    """The job for a run that was restored or forked into the place where its host was waiting."""
+    with suppress(Refused):
+        job, settings = prepare()
+        if isinstance(job, HostJob) and job.spec.hash != first.spec.hash:
+            return job, settings
+    return None
+
+
+def _for_own_hosts(settings: Settings, run: str | PathLike[str], hosts: int) -> Settings:
+    """`train` starts all of its hosts, so it waits for none that a fleet's config asks for."""
+    store = open_store(run)
+    store.timeout = settings.cluster.timeout
+    if (amended := RunLog(store).state.settings.get("cluster.min_hosts", 1)) > hosts:
+        raise Refused(
+            f"An amendment has set cluster.min_hosts to {amended}, and train starts only {hosts}. "
+            "Start the hosts with join, or lower it with samebits amend."
         )
+    fewest = min(settings.cluster.min_hosts, hosts)
+    return replace(settings, cluster=replace(settings.cluster, min_hosts=fewest))
 
 
 def listener(
@@ -215,7 +251,14 @@ def resolve_for(
         store.timeout = timeout
         return RunLog(store)
 
-    return resolve(job, overrides, partial(recorded_sources, run, timeout), stored, to_train)
+    overrides = list(overrides) if isinstance(overrides, Iterator) else overrides
+    recorded = partial(recorded_sources, run, timeout)
+    job, settings = resolve(job, overrides, recorded, stored, to_train)
+    with suppress(Damaged):  # which is for the run's start to report
+        if (log := to_train()).state.origin:
+            named = config.dotted(config.override({}, overrides))
+            settings = InForce.next_in(era_after(log, ())).over(settings, named)
+    return job, settings
 
 
 def recorded_sources(run: str | PathLike[str], timeout: float) -> Sources:

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from os import PathLike
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -23,6 +24,7 @@ from samebits.errors import Damaged, Refused
 from samebits.job.amended import has_spec
 from samebits.job.data_finder import Era, eras_of
 from samebits.job.inheriting import as_it_was_forked
+from samebits.job.pinned_files import with_the_runs_files
 from samebits.job.resuming import resuming
 from samebits.job.row_samples import OnFewRows, refuse
 from samebits.models import Weights
@@ -92,15 +94,14 @@ def _inputs_for(
         rows = (
             None if data is None else as_the_runs_read(datasets.as_dataset(data), logs, on_few_rows)
         )
-        inputs = Inputs(rows, None, overrides, memo)
-        inputs.require_used(eras)
+        inputs = _named_inputs(eras, rows, overrides, memo)
         if "model" in config.override({}, overrides) and all(each.state.origin for each in logs):
             on_event(Notice(_UNREAD_BASE))
         return inputs
     if data is not None:
         raise Refused("A job brings its own data. Pass `job` or `data`, not both.")
     keys = config.dotted(config.override({}, overrides))
-    resolve = partial(_resolve, log, job, on_event)
+    resolve = partial(_resolve, log, eras, job, on_event)
     given, inputs = _job_and_files(eras, resolve, keys, memo)
     if "data.tokenizer" in keys and not tokenizes(given.sources.data):
         raise Refused("Your config's data needs no tokenizer, so leave out data.tokenizer.")
@@ -116,6 +117,27 @@ def _inputs_for(
             code = "" if own.graph == era.spec.graph else _OTHER_OPERATIONS
             on_event(Notice(f"{since}: {'; '.join(lines)}. The run's values are used.{code}"))
     inputs.add(given)
+    return inputs
+
+
+def _named_inputs(
+    eras: Sequence[Era],
+    rows: datasets.Dataset | None,
+    overrides: config.Overrides,
+    memo: datasets.Memo | None,
+) -> Inputs:
+    """A pattern may match several eras' files. If it matches others too, it stands for one's."""
+    tables = config.override({}, overrides)
+    inputs = Inputs(rows, None, config.dotted(tables), memo)
+    try:
+        inputs.require_used(eras)
+    except Mismatch:
+        recorded = [{"data": era.sources.data} for era in reversed(eras)]
+        pinned = with_the_runs_files(tables, recorded, set(), Path.cwd())
+        if pinned == tables:
+            raise
+        inputs = Inputs(rows, None, config.dotted(pinned), memo)
+        inputs.require_used(eras)
     return inputs
 
 
@@ -143,6 +165,7 @@ def _compare_held_out(
 
 def _resolve(
     log: RunLog,
+    eras: Sequence[Era],
     job: jobs.Job | str | PathLike[str],
     on_event: Callable[[Notice], None],
     keys: config.Table,
@@ -154,9 +177,10 @@ def _resolve(
         spec = log.spec_after(())
         return spec, stored_weights(log.store, spec.weights, log.sources())
 
+    known = [*eras_of(log), *eras]  # Of those that fit a config, the last is taken.
     with suppress(Refused):
-        return as_it_was_forked(jobs.resolve(job, keys, log.sources)[0], log)
-    return as_it_was_forked(jobs.resolve(job, keys, log.sources, own_copy)[0], log)
+        return as_it_was_forked(jobs.resolve(job, keys, log.sources, eras=known)[0], log)
+    return as_it_was_forked(jobs.resolve(job, keys, log.sources, own_copy, eras=known)[0], log)
 
 
 def _job_and_files(

@@ -37,7 +37,12 @@ def by_the_first_rules(job: Job, stored: Graph | None = None) -> Job:
 
 
 def forking(job: Job, parent: Spec) -> Job:
-    """`job` with its parent's rules, if those decided what has Muon's moments, or adapters."""
+    """`job` with the newest rules, whether it was traced now or has a stored spec.
+
+    Its graph has its parent's, if those decided what has Muon's moments, or adapters.
+    """
+    spec = replace(job.spec, graph=job.graph.with_rules(NEWEST_RULES))
+    job = job.with_spec(spec.with_the_newest_sums().with_the_newest_order())
     ours, theirs = job.draft.lora, parent.lora
     has_its_patterns = ours and theirs and ours.layers == theirs.layers and parent.graph.rules == 1
     if has_its_patterns and adapted(job.graph) != adapted(parent.graph):
@@ -46,6 +51,15 @@ def forking(job: Job, parent: Spec) -> Job:
     if parent.optimizer.kind == "muon" and earlier.hidden_matrices != job.graph.hidden_matrices:
         return job.with_spec(replace(job.spec, graph=earlier))
     return job
+
+
+def needs_a_new_trace(stored: Spec, sources: Sources) -> bool:
+    """Whether routers or an imported loss may have been mended, which no stored graph can be."""
+    graph = stored.graph
+    has_first_rules = graph.with_rules(NEWEST_RULES).rules > graph.rules
+    if sources.captured_with:
+        return has_first_rules or (graph.integer_sums and not stored.uncapped_sums)
+    return has_first_rules and any(node.op == "add_gradient" for node in graph.nodes)
 
 
 def kept_flaws(stored: Spec, retraced: Graph, sources: Sources) -> str | None:

@@ -10,17 +10,18 @@ from msgspec.structs import replace
 from samebits import config
 from samebits import job as jobs
 from samebits.audit.status import Run
-from samebits.cluster.protocol.terms import not_default
+from samebits.cluster.protocol.terms import PROTOCOL, not_default
 from samebits.compat.callers_rows import with_the_runs_rows
+from samebits.compat.old_generations import require_no_earlier_generation
 from samebits.compat.old_graphs import forking
 from samebits.compat.old_rows import require_the_parents_rows
 from samebits.errors import Damaged, Refused, Unavailable
-from samebits.history.forked_job import Given, eras_in_force, forked_job
+from samebits.history.forked_job import Given, amendments_in_force, forked_job, last_state_with
 from samebits.history.forked_model import require_the_parents_tensors
 from samebits.history.interject import interject
 from samebits.history.new_spec import misfits, rate_jumps
 from samebits.history.overlap import checked_sources, with_ancestors
-from samebits.job.data_finder import Era
+from samebits.job.data_finder import Era, eras_of
 from samebits.job.differences import config_differences
 from samebits.job.inheriting import as_it_was_forked, kept_amendments
 from samebits.job.padding import require_plain_rows
@@ -46,6 +47,7 @@ from samebits.store.evidence.ancestors import doubt_about_rewound
 from samebits.store.evidence.children import Notes
 from samebits.store.log.description import describe, unplaced
 from samebits.store.log.entries import Amended, Retired, RunState, Saved
+from samebits.store.log.lease import require_no_other_release
 from samebits.store.log.parts import FOLDER_NAME, Checkpoint, Descent, Parent
 from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import with_lasting_head
@@ -90,6 +92,8 @@ def fork(
         _supersede(source, target, forked[0].step)
         return forked
     if supersede:
+        require_no_other_release(source.store, PROTOCOL)
+        require_no_earlier_generation(source)
         _require_nothing_pending(source)
     by_folder = voided is not None
     voided = voided or _rewound_checkpoint(source, step)
@@ -97,7 +101,8 @@ def fork(
     head, state = when_kept(source, voided) if voided else (source.head, source.state)
     amendments = state.amendments_before(checkpoint.step)
     old = source.spec_after(amendments)
-    eras = eras_in_force(source, state, checkpoint.step)
+    due = amendments_in_force(last_state_with(source, checkpoint), checkpoint.step)
+    eras = eras_of(source, due)
     job, settings = forked_job(job, overrides, eras, checkpoint.step)
     job = forking(with_the_runs_rows(job, [source]), old)
     new = job.spec
@@ -123,7 +128,8 @@ def fork(
     keep_weights(target.store, job.weights)
 
     def copy(checkpoint: Checkpoint, head: str, state: RunState) -> tuple[Manifest, str, Descent]:
-        if state.amendments_before(checkpoint.step) != amendments:
+        is_outdated = not voided and amendments_in_force(state, checkpoint.step) != due
+        if is_outdated or state.amendments_before(checkpoint.step) != amendments:
             raise Unavailable(f"{source.store.url} was amended meanwhile. Fork it again.")
         _require_steps_after(checkpoint, new)
         placed = new.forked_from(old, checkpoint.step)
@@ -200,7 +206,9 @@ def _forked_already(
     if not _has_the_same_state(source, target.state.origin, voided, step):
         return None
     stored = target.spec_after(())
-    eras = eras_in_force(source, source.state, parentage.step)
+    named = voided or _rewound_checkpoint(source, step)
+    state = last_state_with(source, named) if named else source.state
+    eras = eras_of(source, amendments_in_force(state, parentage.step))
     if job is None:
         given = forked_job(None, overrides, eras, parentage.step)[0]
     else:

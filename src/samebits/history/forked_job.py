@@ -7,53 +7,84 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from samebits import config
+from samebits import data as datasets
 from samebits import job as jobs
 from samebits.audit.inputs import Mismatch, starting_weights
-from samebits.cluster.protocol.terms import with_given
+from samebits.cluster.protocol.terms import flatten, with_given
+from samebits.compat.old_graphs import needs_a_new_trace
 from samebits.config import Overrides, Settings, Table
+from samebits.data.recorded import addressed
 from samebits.data.table import files_of, has_earlier_rules, named_sets
 from samebits.errors import Refused
 from samebits.history.amend import TRAIN_KEYS, with_recipe
 from samebits.history.amended_data import amended_table
 from samebits.job import Job
-from samebits.job.data_finder import DataFinder, Era, eras_of, memo_of
+from samebits.job.data_finder import DataFinder, Era, memo_of
 from samebits.job.deferred_weights import deferred_weights
-from samebits.job.inheriting import RECIPE, with_data_table, with_the_amendments
+from samebits.job.in_force import OF_THE_CLUSTER, InForce, passed_over_settings
+from samebits.job.inheriting import OTHER_FIELDS, RECIPE, with_the_amendments
 from samebits.spec import Place, vocab_of
-from samebits.store.log.entries import RunState
+from samebits.store.log.entries import Amended, RunState
 from samebits.store.log.held_out import HeldOut
+from samebits.store.log.parts import Checkpoint
 from samebits.store.log.run_log import RunLog
 
 Given = Job | str | PathLike[str] | None
 
-_OF_THE_CLUSTER = ("layout.", "cluster.min_hosts")
+_NAME_INPUTS = ("files", "kind", "mask", "tokenizer")  # keys that replace what a source reads
 
 
-def eras_in_force(log: RunLog, state: RunState, step: int) -> list[Era]:
-    """A run's eras through that of the step after `step`, but for one that only ends it there."""
+def amendments_in_force(state: RunState, step: int) -> tuple[Amended, ...]:
+    """A run's amendments for the step after `step`, but for one that only ends it there."""
     due = list(state.amendments_through(step))
     while len(due) > len(state.amendments_before(step)) and due[-1].steps <= step:
         due.pop()
-    return eras_of(log, due)
+    return tuple(due)
+
+
+def last_state_with(log: RunLog, checkpoint: Checkpoint) -> RunState:
+    """The last state that kept a checkpoint. Its step may have been amended since it was saved."""
+    state = log.state
+    for record in () if checkpoint in state.checkpoints else log.history():
+        if record.state and checkpoint in record.state.checkpoints:
+            state = record.state
+    return state
 
 
 def forked_job(
     given: Given, overrides: Overrides, eras: Sequence[Era], step: int
 ) -> tuple[Job, Settings]:
     """The job and settings of a fork after `step`. The last of the `eras` is in force there."""
-    era, tables = eras[-1], config.override({}, overrides)
+    parent, tables = InForce.next_in(eras[-1]), config.override({}, overrides)
     named = config.dotted(tables)
-    inherited = era.amendments[-1].settings if era.amendments else {}
+    inherited = parent.amended_settings
     if given is None:
-        job, settings = _from_the_run(era, tables, step)
-        current = era.log.state.current
-        last = current.settings if current else (era.sources.settings or {})
-        inherited = last | inherited
+        job, own = _from_the_run(parent, tables, step)
+        inherited = parent.own_settings | inherited
     else:
-        job, settings = _resolved(given, overrides, era)
+        job, own = _resolved(given, overrides, parent.era)
         job = with_the_amendments(job, eras, named)
-    keys = (key for key in inherited if key not in named and not key.startswith(_OF_THE_CLUSTER))
-    return job, with_given(settings, {key: inherited[key] for key in keys})
+        own = parent.over(own, named)
+        left_open = (key for key in parent.retention if flatten(own)[key] is None)
+        inherited = {key: parent.retention[key] for key in left_open} | inherited
+    keys = (key for key in inherited if key not in named and not key.startswith(OF_THE_CLUSTER))
+    settings = with_given(own, {key: inherited[key] for key in keys})
+    replaced = _replaced_settings(parent, own, settings)
+    job.sources = replace(job.sources, passed_over=[*job.sources.passed_over, *replaced])
+    return job, settings
+
+
+def _replaced_settings(
+    parent: InForce, own: Settings, settings: Settings
+) -> list[tuple[list[str], object]]:
+    """Each value that a config may still have for a setting that has been amended."""
+    pairs, defaults, now = passed_over_settings(parent.era), flatten(Settings()), flatten(settings)
+    earlier = [defaults, flatten(own), parent.own_settings]
+    earlier += [each.settings for each in parent.era.amendments]
+    for key in parent.amended_settings:
+        if not key.startswith((*OF_THE_CLUSTER, "trace.")):
+            pairs += [(key, values[key]) for values in earlier if key in values]
+    return [(key.split("."), old) for key, old in dict.fromkeys(pairs) if old != now[key]]
 
 
 def _resolved(
@@ -74,8 +105,9 @@ def _resolved(
     return jobs.resolve(given, overrides, lambda: replace(sources, data=unpinned))
 
 
-def _from_the_run(era: Era, tables: Table, step: int) -> tuple[Job, Settings]:
+def _from_the_run(parent: InForce, tables: Table, step: int) -> tuple[Job, Settings]:
     """The stored graph and data, with any keys that an amendment could set."""
+    era, held_out = parent.era, parent.held_out()
     sources = replace(era.sources, passed_over=[])
     if not sources.data:
         raise Refused(
@@ -83,6 +115,11 @@ def _from_the_run(era: Era, tables: Table, step: int) -> tuple[Job, Settings]:
             "with samebits.stored_job(run, data)."
         )
     _require_no_trace(tables)
+    if needs_a_new_trace(era.spec, sources):
+        raise Refused(
+            f"An earlier release traced the model of {era.log.store.url}, and a fork needs a new "
+            "trace. Give `fork` the run's config too, which `samebits config` prints."
+        )
     recipe = {name: tables.pop(name) for name in RECIPE if name in tables}
     keys = config.as_builtins(config.dotted(tables.pop("data", {})), "data")
     spec = replace(with_recipe(era, recipe, step), start=Place(), amends="")
@@ -91,15 +128,29 @@ def _from_the_run(era: Era, tables: Table, step: int) -> tuple[Job, Settings]:
         weights = deferred_weights(era.log) or starting_weights(era, None, memo)
     except Mismatch as error:
         raise Refused(f"The run's starting weights have changed. {error}") from None
-    job = Job.stored(spec, DataFinder(None, {}, memo).dataset(era), weights)
-    job.sources, held_out = sources, HeldOut.of(sources)
-    table = amended_table(sources, held_out, keys) if keys else sources.data
-    job = with_data_table(job, table)
-    if job.draft.mixture != spec.mixture:
-        job = job.with_spec(job.draft.with_the_newest_order())
-    tables_of_sets = held_out.tables
-    job.hold_out(named_sets(tables_of_sets, table, Path(), vocab_of(spec), kept=tables_of_sets)[0])
-    return job, config.convert(tables, Settings)
+    _require_the_unnamed_sources(era, keys, memo)
+    sources = replace(sources, data=parent.data_table(held_out))
+    table = amended_table(sources, HeldOut.of(sources), keys) if keys else sources.data
+    data, scored = datasets.from_record(table, vocab_of(spec))
+    fields = spec.graph.fields
+    is_cut_alike = ("documents" in data.fields) == ("documents" in fields)
+    if not is_cut_alike or any(data.fields.get(name) != fields[name] for name in fields):
+        raise Refused(OTHER_FIELDS)
+    job = Job.stored(spec, data, weights)
+    sets, kept = named_sets(held_out.tables, table, Path(), vocab_of(spec), kept=held_out.tables)
+    job.sources = replace(sources, data=table, held_out_tables=kept, held_out_sets={})
+    job.hold_out(sets)
+    return job.with_data(data, scored), config.convert(tables, Settings)
+
+
+def _require_the_unnamed_sources(era: Era, keys: Table, memo: datasets.Memo) -> None:
+    """A source must be what the run recorded, unless `keys` name other inputs for it."""
+    named = {name for name, setting in map(addressed, keys) if setting in _NAME_INPUTS}
+    finder = DataFinder(None, {}, memo)
+    for fingerprint, name in era.fingerprints.items():
+        if name in named or None in named:
+            continue
+        finder.source(era, fingerprint)
 
 
 def _require_no_trace(tables: Table) -> None:

@@ -1,7 +1,7 @@
 """A job from a TOML config."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from os import PathLike
 from pathlib import Path
@@ -14,23 +14,25 @@ from samebits import data as datasets
 from samebits.config import Optimizer, Schedule, Settings, Train
 from samebits.data.bucket import shared_listings
 from samebits.data.document_starts import cuts_at_a_token, with_start_tokens
+from samebits.data.recorded import names_files
 from samebits.data.table import files_of, named_sets, tokenizes
 from samebits.data.text.tokenizer import TokenizerName
 from samebits.data.text.tokenizer_hashes import TokenizerChanged, unchanged_tokenizer
 from samebits.errors import Damaged, Refused
 from samebits.interop.pytorch.model import Imported
 from samebits.job.bucket_config import read_config
-from samebits.job.data_finder import eras_of
+from samebits.job.data_finder import Era, eras_of
 from samebits.job.deferred_weights import is_elsewhere
 from samebits.job.definition import Job, Recorded
 from samebits.job.hub_commits import at_the_runs_commit
+from samebits.job.in_force import InForce
+from samebits.job.inheriting import kept_amendments
 from samebits.job.pinned_files import with_the_runs_files
 from samebits.models.arrays import kept_in_the_run
 from samebits.models.trained import lineage
 from samebits.models.trained.naming import starting_arrays
 from samebits.sources import Sources
 from samebits.spec import Spec, vocab_of
-from samebits.store.log.held_out import held_out_for
 from samebits.store.log.run_log import RunLog
 from samebits.userfiles import address
 
@@ -79,22 +81,23 @@ def _is_same(recorded: str, resolved: str, written: str) -> bool:
     return os.path.realpath(recorded) == os.path.realpath(resolved)
 
 
-def _with_the_runs_files(file: _File, base: Path, log: RunLog) -> _File:
-    """With the files of the latest era that the config may be of.
+def _with_the_runs_files(file: _File, base: Path, eras: Sequence[Era]) -> _File:
+    """With the files of the era whose other keys are most like the config's, or the last of those.
 
     Held-out files are the run's only while it has hosts, since a restart may bring others.
     """
-    recipe = file.train, file.optimizer, file.schedule
     names = config.convert(file.data, _Mixture, "data").sources.keys()
+    fitting = [
+        era
+        for era in reversed(eras)
+        if era.sources.data.get("sources", {}).keys() == names and _may_have_the_recipe(file, era)
+    ]
     records = []
-    for era in reversed(eras := eras_of(log)):
+    for era in sorted(fitting, key=lambda era: _other_keys(file.data, base, era.sources.data)):
         data = era.sources.data
-        same_kind = data.get("sources", {}).keys() == names
-        if not same_kind or (era.spec.train, era.spec.optimizer, era.spec.schedule) != recipe:
-            continue
         record = {"data": {key: data[key] for key in data if not key.startswith("held_out")}}
-        if log.state.under_way:
-            held_out = held_out_for(log, era.sources, log.state.current, search=False)
+        if era.log.state.under_way:
+            held_out = InForce.next_in(era).held_out(search=False)
             own = held_out.table or {}
             record["data"] |= {key: own[key] for key in own if key.startswith("held_out")}
             record["held_out"] = held_out.tables
@@ -102,6 +105,32 @@ def _with_the_runs_files(file: _File, base: Path, log: RunLog) -> _File:
     tables = {"data": file.data, "held_out": file.held_out}
     known = {str(path) for era in eras for path in files_of(era.sources.data)}
     return replace(file, **with_the_runs_files(tables, records, known, base))
+
+
+def _may_have_the_recipe(file: _File, era: Era) -> bool:
+    """A fork's first era also knows the config from before its parent's amendments."""
+    spec = era.spec
+    if (spec.train, spec.optimizer, spec.schedule) == (file.train, file.optimizer, file.schedule):
+        return True
+    kept = [] if era.amendments else kept_amendments(era.sources)
+    return bool(kept) and not any(key.endswith((".files", ".mask")) for key in kept)
+
+
+def _other_keys(written: config.Table, base: Path, recorded: config.Table) -> int:
+    """In how many keys a `[data]` table differs from one on record, whatever files they match."""
+
+    def comparable(table: config.Table) -> config.Table:
+        values = config.dotted(msgspec.json.decode(msgspec.json.encode(table, enc_hook=str)))
+        for key, value in values.items():
+            is_held_out = key.startswith("held_out") and not isinstance(value, int)
+            if names_files(key) or is_held_out:
+                values[key] = bool(value) or None
+        return values
+
+    ours, theirs = comparable(written), comparable(recorded)
+    if isinstance(name := ours.get("tokenizer"), str) and os.path.exists(base / name):
+        ours["tokenizer"] = os.path.abspath(base / name)
+    return sum(ours.get(key) != theirs.get(key) for key in ours.keys() | theirs.keys())
 
 
 def _with_a_lost_folder(
@@ -207,15 +236,21 @@ def load(
     recorded: Recorded = Sources,
     stored: Stored | None = None,
     to_train: ToTrain | None = None,
+    eras: Sequence[Era] = (),
 ) -> tuple[Job, Settings]:
-    """The job and settings of a TOML config. Paths in it are relative to its folder."""
+    """The job and settings of a TOML config. Paths in it are relative to its folder.
+
+    Its patterns stand for the files of the run `to_train`, or of one of the `eras` to be read.
+    """
     tables, base = read_config(path, overrides)
     file = config.convert(tables, _File)
     table = models.resolve(file.model, base)
     with suppress(Damaged):  # which is for the run's start to report
         if log := to_train and to_train():
-            file = _with_the_runs_files(file, base, log)
+            file = _with_the_runs_files(file, base, eras_of(log))
             table = _with_a_lost_folder(table, file.model, log.sources().model)
+    if eras:
+        file = _with_the_runs_files(file, base, eras)
     data_table = datasets.resolve(file.data, base, table.get("pretrained"))
     pinned = "pretrained" in table or "tokenizer" in data_table or table.get("kind") == "stored"
     earlier = (
@@ -274,10 +309,11 @@ def resolve(
     recorded: Recorded = Sources,
     stored: Stored | None = None,
     to_train: ToTrain | None = None,
+    eras: Sequence[Era] = (),
 ) -> tuple[Job, Settings]:
     """Like `load`, but for a Job too, whose spec is fixed: only settings can be overridden."""
     if isinstance(job, str | PathLike):
-        return load(job, overrides, recorded, stored, to_train)
+        return load(job, overrides, recorded, stored, to_train, eras)
     if not isinstance(job, Job):
         raise Refused(
             f"A job is a config's path or a Job(model, data, train), not a {type(job).__name__}."

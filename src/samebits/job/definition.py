@@ -132,12 +132,7 @@ class Job:
             self.weights = self.weights.placed(self.graph, self._spec.lora)
         check_parameters(self._spec, model, self.weights)
         self._spec = replace(
-            self._spec,
-            use_offsets=self._spec.shares_integer_sums,
-            median_quanta=self.graph.integer_sums,
-            unbiased_sums=self.graph.integer_sums,
-            uncapped_sums=self.graph.integer_sums,
-            judged_sums=self.graph.integer_sums,
+            self._spec.with_the_newest_sums(),
             needs_weight=isinstance(model, Imported) and model.needs_weight,
         )
         self.hold_out(held_out_sets or {})

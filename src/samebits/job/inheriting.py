@@ -32,6 +32,8 @@ RECIPE: dict[str, type[config.Section]] = {
     "schedule": config.Schedule,
 }
 
+OTHER_FIELDS = "Rows of another length, or with other fields, need a config that has them."
+
 Key = tuple[str, ...]  # not dotted, since a source's name may have dots
 Values = dict[Key, Any]  # None stands for a key that is left out
 
@@ -85,14 +87,15 @@ def with_data_table(job: Job, table: Table) -> Job:
     """`job` with the data of a resolved `[data]` table, which its graph must be able to read."""
     data, held_out = datasets.from_record(table, vocab_of(job.draft))
     if data.fields != job.data.fields:
-        raise Refused("Rows of another length, or with other fields, need a config that has them.")
+        raise Refused(OTHER_FIELDS)
     job = job.with_data(data, held_out)
     job.sources = replace(job.sources, data=table)
     return job
 
 
 def _passed_over(sources: Sources) -> Values:
-    return {tuple(key): value for key, value in sources.passed_over}
+    """Those of the spec. `InForce` reads those of the settings."""
+    return {tuple(key): x for key, x in sources.passed_over if key[0] in (*RECIPE, "data")}
 
 
 def _values(spec: Spec, sources: Sources, has_tables: bool) -> Values:

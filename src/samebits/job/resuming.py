@@ -32,7 +32,11 @@ def resuming(job: Job, stored: Spec, log: RunLog) -> Job:
 
     Another graph is taken for the `stored` one only where no code of the user's can be the cause.
     """
-    if has_only_newer_rules(job, stored.graph) or _is_the_same_built_in(job, stored, log):
+    if (
+        has_only_newer_rules(job, stored.graph)
+        or _is_the_same_built_in(job, stored, log)
+        or _was_mended_by_the_fork(job, stored, log)
+    ):
         job = job.with_spec(replace(job.spec, graph=stored.graph))
     if job.moved_branch and not _has_the_model(job.spec, stored) and job.spec.train == stored.train:
         raise Refused(job.moved_branch)
@@ -54,6 +58,12 @@ def _is_the_same_built_in(job: Job, stored: Spec, log: RunLog) -> bool:
         for spec in (own, stored)
     )
     return ours == theirs and bool(log.sources().data)
+
+
+def _was_mended_by_the_fork(job: Job, stored: Spec, log: RunLog) -> bool:
+    """Whether `job` has a parent's stored graph, which its fork has under newer rules."""
+    is_earlier = log.state.origin is not None and job.graph.rules < stored.graph.rules
+    return is_earlier and job.graph.with_rules(stored.graph.rules) == stored.graph
 
 
 def _has_the_model(own: Spec, stored: Spec) -> bool:

@@ -77,8 +77,10 @@ class Planner:
         layout = place(self._job, spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
         return msgspec.to_builtins(layout), layout.ranks
 
-    def why_not(self, hosts: Sequence[Peer], has_checkpoint: bool) -> str | None:
-        given = self._settings(), host_shapes(hosts), has_checkpoint
+    def why_not(self, hosts: Sequence[Peer], saved: int) -> str | None:
+        settings = self._settings()
+        settings = msgspec.structs.replace(settings, trace=settings.trace.after(saved))
+        given = settings, host_shapes(hosts), saved > 0
         if obstacles := list(choice.obstacles_of(self.spec(), *given)):
             return ", and ".join(obstacles)  # This spares most jobs a wait for amended data.
         if isinstance(job := self._amended_job(), Failure):

@@ -26,14 +26,16 @@ from samebits.store.evidence.objections import (
     suspects_in,
 )
 from samebits.store.evidence.parent import Histories
-from samebits.store.hashed import decode_hashed, encode_hashed
+from samebits.store.hashed import FORMAT, decode_hashed, encode_hashed, format_of
 from samebits.store.log.entries import RunState
+from samebits.store.log.records import entry_name
 from samebits.store.log.run_log import RunLog
 from samebits.trust.authors import steps_of
 from samebits.trust.rechecks import ANY_MACHINE
 from samebits.trust.spans import between
 
 _CHILDREN = "sources/children"
+_OLDEST = 5  # the first format with these files, which a parent's job of any later release reads
 _PATIENCE = 1.0  # Another run may be another user's, and no job ends or waits for it.
 
 
@@ -140,7 +142,7 @@ def tell_ancestors(child: Store, state: RunState) -> None:
                 places.append(os.path.relpath(child.url, parent.url))
             with suppress(SamebitsError):
                 for place in places if parent.list("log") else ():
-                    _put(parent, _name_of(place, origin), encode_hashed(_Child(place))[0])
+                    _put(parent, _name_of(place, origin), encode_hashed(_Child(place), _OLDEST)[0])
 
 
 def _origins_of(store: Store, state: RunState) -> list[Origin]:
@@ -209,8 +211,14 @@ def _write_note(
         others = {(each.text, each.name): each for each in heard if each.name not in lifted}
         found += (each for key, each in others.items() if key not in known)
     noted = replace(noted, objections=tuple(found), suspects=suspects, lifted=tuple(sorted(lifted)))
-    data, _ = encode_hashed(noted)
+    data, _ = encode_hashed(noted, _format_for(store, state))
     _put(target or store, OBJECTIONS, data)
+
+
+def _format_for(store: Store, state: RunState) -> int:
+    """That of the run's last entry, which whatever release is training it can read."""
+    last = store.read(entry_name(state.entries - 1)) or b""
+    return min(max(format_of(last) or FORMAT, _OLDEST), FORMAT)
 
 
 def _authors_of(origin: Origin, child: Store) -> tuple[str, ...]:

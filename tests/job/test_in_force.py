@@ -1,0 +1,229 @@
+"""`fork`, `config`, `replay` and every start read one job in force from a run."""
+
+import os
+import shutil
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import samebits
+from samebits import Refused
+from samebits.api import training
+from samebits.audit.config_in_force import config_of
+from samebits.cluster.events import Notice
+from samebits.errors import Unavailable
+from samebits.history import fork as forking
+from samebits.spec import Spec
+from samebits.store.hashed import format_of
+from samebits.store.log.run_log import RunLog
+from tests.history.test_amended_forks import (  # noqa: F401
+    MIXED,
+    RECIPE,
+    SINGLE,
+    config,
+    files,
+    first_spec,
+    train,
+)
+
+pytestmark = pytest.mark.filterwarnings("ignore:The (fork keeps|learning rate)", "ignore:data.")
+
+EVAL = "[eval]\nevery = 1\n"
+SUMS = RECIPE.replace("batch = 4", 'batch = 4\ngradients = "integer"')
+PATTERNS = MIXED.replace('"a.npy"', '"a*.npy"')
+
+
+def shard(name):
+    np.save(name, np.random.default_rng(list(name.encode())).integers(0, 99, 2000, np.uint16))
+
+
+def losses(run):
+    return [step.metrics for step in samebits.committed_steps(run)]
+
+
+def kept(run):
+    return [each.step for each in RunLog.open(run).state.checkpoints]
+
+
+@pytest.mark.parametrize("given", ["nothing", "the stored job"])
+@pytest.mark.parametrize("rule", ["unbiased_sums", "uncapped_sums", "judged_sums"])
+def test_every_fork_has_the_newest_sums(given, rule, monkeypatch):
+    newest = Spec.with_the_newest_sums
+    with monkeypatch.context() as earlier:
+        earlier.setattr(Spec, "with_the_newest_sums", lambda x: replace(newest(x), **{rule: False}))
+        train(job := config(recipe=SUMS), "run", until=2)
+    assert not getattr(first_spec("run"), rule)
+    own = None if given == "nothing" else samebits.stored_job("run")
+    samebits.fork("run", job, "mended")
+    assert samebits.fork("run", own, "fork")[1] == [f"{rule}: the default against true"]
+    assert first_spec("fork") == first_spec("mended")
+    assert train(own, "fork") == train(job, "mended")
+
+
+@pytest.mark.parametrize("has_config", [True, False])
+@pytest.mark.parametrize("written", ["", "batches = 5\n"])
+def test_a_fork_keeps_amended_settings_under_the_first_config(has_config, written):
+    job = config(SINGLE + "held_out = 64\n", RECIPE + EVAL + written)
+    samebits.train_reference(job, "run", until=1)
+    samebits.amend("run", {"eval.batches": 2, "checkpoint.keep_every": 2})
+    samebits.train_reference(job, "run", until=2)
+    samebits.fork("run", job if has_config else None, "fork")
+    samebits.train_reference(job, "fork", until=3)
+    samebits.fork("fork", job, "again")
+    for run in "run", "fork", "again":
+        samebits.train_reference(job, run)
+        assert losses(run)[-1] == losses("run")[-1]
+        assert 4 in kept(run)
+
+    def batches(job, **named):
+        return training.resolve_for("fork", job, named)[1].eval.batches
+
+    assert batches(job, **{"eval.batches": 8}) == 8
+    assert batches(config(SINGLE + "held_out = 64\n", RECIPE + EVAL + "batches = 3\n")) == 3
+
+
+@pytest.mark.parametrize("forked_with", ["job.toml", None])
+@pytest.mark.parametrize("trained_with", ["job.toml", None])
+def test_config_and_fork_have_a_retention_that_the_last_hosts_left_out(forked_with, trained_with):
+    samebits.train_reference(config(), "run", until=1, overrides={"checkpoint.keep_every": 2})
+    samebits.train_reference("job.toml", "run", until=2)
+    assert config_of("run")["checkpoint"] == {"keep_every": 2}
+    samebits.fork("run", forked_with, "fork", supersede=True)
+    samebits.train_reference(trained_with, "fork")
+    assert 4 in kept("fork")
+
+
+def test_a_fork_scores_the_held_out_data_that_the_hosts_last_had():
+    train(config(SINGLE + 'held_out = "b.npy"\n', RECIPE + EVAL), "run", until=1)
+    sets = '[held_out.other]\nfiles = "d.npy"\n'
+    train(config(SINGLE + 'held_out = "c.npy"\n', RECIPE + EVAL + sets), "run", until=2)
+    os.remove("b.npy")
+    samebits.fork("run", None, "fork")
+    assert train(None, "fork") == train(None, "run")[2:]
+    assert losses("fork") == losses("run")[2:]
+    assert any(key.startswith("eval/other") for key in losses("fork")[-1])
+
+
+@pytest.mark.parametrize(("data", "key"), [(SINGLE, "data.files"), (MIXED, "data.sources.a.files")])
+def test_a_fork_needs_no_files_that_it_replaces(data, key):
+    train(config(data), "run", until=2)
+    os.rename("a.npy", "moved.npy")
+    with pytest.raises(Refused, match="If it has moved"):
+        samebits.fork("run", None, "fork")
+    assert samebits.fork("run", None, "fork", overrides={key: "moved.npy"})[1] == []
+    assert samebits.fork("run", None, "other", overrides={key: "c.npy"})[1]
+    samebits.train_reference(None, "run", overrides={key: "moved.npy"})
+    assert train(None, "fork") == [x.digest for x in samebits.committed_steps("run")][2:]
+
+
+def test_a_source_that_a_fork_does_not_name_must_be_unchanged():
+    train(config(MIXED), "run", until=2)
+    shard("b.npy")
+    with pytest.raises(Refused, match="another fingerprint"):
+        samebits.fork("run", None, "fork", overrides={"data.sources.a.files": "c.npy"})
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+def test_a_fork_of_a_rewound_step_has_what_was_amended_after_its_save(is_withdrawn):
+    train(job := config(), "run", until=1)
+    if is_withdrawn:
+        samebits.amend("run", {"optimizer.lr": 2e-4}, step=4)
+    train(job, "run", until=3)
+    samebits.amend("run", {} if is_withdrawn else {"optimizer.lr": 2e-4}, withdraw=is_withdrawn)
+    steps = train(job, "run")
+    samebits.rewind("run", 1)
+    samebits.fork("run", None, "fork", step=3)
+    assert train(None, "fork") == steps[3:]
+
+
+def test_a_fork_that_moves_on_to_a_later_checkpoint_misses_no_amendment(monkeypatch):
+    train(job := config(), "run", until=1)
+    samebits.amend("run", {"optimizer.lr": 2e-4}, step=4)
+    read_whole = forking.read_whole
+
+    def later(_, step, read):
+        train(job, "run", until=3)
+        return read_whole(RunLog.open("run"), step, read)
+
+    monkeypatch.setattr(forking, "read_whole", later)
+    with pytest.raises(Unavailable, match="amended meanwhile"):
+        samebits.fork("run", None, "fork")
+
+
+@pytest.mark.parametrize("keys", [{"data.sources.a.weight": 2}, {"data.sources.b.weight": 0}])
+def test_the_first_config_is_known_after_new_shards_and_another_change_of_the_data(keys):
+    train(job := config(PATTERNS), "run", until=1)
+    shard("a2.npy")
+    samebits.amend("run", {"data.sources.a.files": "a*.npy"} | keys, reshuffle=True)
+    shutil.copytree("run", "same")
+    assert train(job, "run") == train(None, "same")
+
+
+def test_a_fork_knows_its_parents_first_config_after_a_new_shard():
+    train(job := config(PATTERNS), "run", until=1)
+    samebits.amend("run", {"optimizer.lr": 2e-4})
+    samebits.fork("run", job, "fork")
+    shard("a2.npy")
+    assert train(job, "fork") == train(job, "run")[1:]
+
+
+@pytest.mark.parametrize(
+    "given", [{"job": "job.toml"}, {"overrides": {"data.sources.a.files": "a*.npy"}}]
+)
+def test_a_replay_reads_a_pattern_as_the_hosts_do(given):
+    train(config(PATTERNS), "run", until=2)
+    shard("a2.npy")
+    replayed = samebits.replay("run", plain=True, **given)
+    assert (replayed.ok, replayed.equal) == (True, 2)
+    shard("a.npy")
+    assert not samebits.replay("run", plain=True, **given).ok
+
+
+def test_a_fork_leaves_its_parent_a_note_that_earlier_releases_read(tmp_path):
+    train(config(), "run", until=1)
+    samebits.fork("run", None, "fork")
+    notes = (tmp_path / "run" / "sources" / "children").iterdir()
+    assert {format_of(note.read_bytes()) for note in notes} == {5}
+
+
+def test_a_fork_that_may_not_supersede_its_parent_is_not_made(monkeypatch):
+    def refuse(_):
+        raise Refused("An earlier release may still be training the run.")
+
+    train(config(), "run", until=1)
+    for module in "fork", "interject":
+        name = f"samebits.history.{module}.require_no_earlier_generation"
+        monkeypatch.setattr(name, refuse, raising=False)
+    with pytest.raises(Refused, match="earlier release"):
+        samebits.fork("run", None, "fork", supersede=True)
+    assert not os.path.exists("fork/log")
+
+
+def fail_on_a_wait(event):
+    assert not (isinstance(event, Notice) and "Waiting for more hosts" in event.text)
+
+
+@pytest.mark.slow
+def test_train_waits_for_no_hosts_but_its_own():
+    job = config(recipe=RECIPE + "[cluster]\nmin_hosts = 2\n")
+    assert samebits.train(job, "run", ranks=1, until=2, on_event=fail_on_a_wait).saved == 2
+    samebits.amend("run", {"cluster.min_hosts": 3})
+    with pytest.raises(Refused, match="train starts only 1"):
+        samebits.train(job, "run", ranks=1, on_event=fail_on_a_wait)
+
+
+@pytest.mark.slow
+def test_a_host_fits_its_job_to_a_run_that_came_while_it_waited(monkeypatch):
+    train(config(), "elsewhere", until=1)
+    samebits.amend("elsewhere", {"optimizer.lr": 2e-4})
+    job, run_hosts = config(recipe=RECIPE.replace("2e-3", "2e-4")), training.run_hosts
+
+    def once_it_is_there(*given, **options):
+        if not os.path.exists("run/log/" + min(os.listdir("elsewhere/log"))):
+            shutil.copytree("elsewhere", "run", dirs_exist_ok=True)
+        return run_hosts(*given, **options)
+
+    monkeypatch.setattr(training, "run_hosts", once_it_is_there)
+    assert samebits.join(job, "run", ranks=1, address="127.0.0.1").reason == "finished"
+    assert train(None, "run") == train(None, "elsewhere")
