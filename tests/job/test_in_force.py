@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from functools import partial
 
 import numpy as np
 import pytest
@@ -14,9 +15,12 @@ from samebits.audit.config_in_force import config_of
 from samebits.cluster.events import Notice
 from samebits.errors import Unavailable
 from samebits.history import fork as forking
+from samebits.job import definition
+from samebits.nn.tracing import trace_with_choice
 from samebits.spec import Spec
 from samebits.store.hashed import format_of
 from samebits.store.log.run_log import RunLog
+from tests.frozen import test_mended_arithmetic as mended_arithmetic
 from tests.history.test_amended_forks import (  # noqa: F401
     MIXED,
     RECIPE,
@@ -61,6 +65,29 @@ def test_every_fork_has_the_newest_sums(given, rule, monkeypatch):
     assert train(own, "fork") == train(job, "mended")
 
 
+def test_a_fork_with_no_config_asks_for_one_to_trace_earlier_routers(monkeypatch):
+    experts = "[model.experts]\ncount = 4\nchoices = 2\nffn = 8\nbalancing_loss = 0.01\n"
+    with monkeypatch.context() as earlier:
+        earlier.setattr(definition, "trace_with_choice", partial(trace_with_choice, rules=1))
+        train(job := config(experts + SINGLE), "run", until=1)
+    with pytest.raises(Refused, match="needs a new trace"):
+        samebits.fork("run", None, "fork")
+    samebits.fork("run", job, "fork")
+    assert [first_spec(run).graph.rules for run in ("run", "fork")] == [1, 2]
+    assert samebits.fork("fork", None, "again")[1] == []
+
+
+def test_a_stored_graph_gets_the_newest_rules_and_its_job_trains_the_fork():
+    shutil.copytree(mended_arithmetic.STORED / "before" / "padded", "run")
+    script = mended_arithmetic.JOBS["padded"]()
+    job = samebits.stored_job("run", script.data, weights=script.weights)
+    samebits.fork("run", job, "fork")
+    samebits.fork("run", script, "traced")
+    assert (job.graph.rules, RunLog.open("fork").spec_after(()).graph.rules) == (1, 2)
+    assert train(job, "fork") == train(script, "traced")
+
+
+@pytest.mark.slow
 @pytest.mark.parametrize("has_config", [True, False])
 @pytest.mark.parametrize("written", ["", "batches = 5\n"])
 def test_a_fork_keeps_amended_settings_under_the_first_config(has_config, written):

@@ -148,9 +148,8 @@ def _require_the_unnamed_sources(era: Era, keys: Table, memo: datasets.Memo) -> 
     named = {name for name, setting in map(addressed, keys) if setting in _NAME_INPUTS}
     finder = DataFinder(None, {}, memo)
     for fingerprint, name in era.fingerprints.items():
-        if name in named or None in named:
-            continue
-        finder.source(era, fingerprint)
+        if not named & {name, None}:
+            finder.source(era, fingerprint)
 
 
 def _require_no_trace(tables: Table) -> None:
