@@ -23,7 +23,8 @@ from samebits.history.new_spec import misfits, rate_jumps
 from samebits.history.overlap import checked_sources, with_ancestors
 from samebits.job.data_finder import Era, eras_of
 from samebits.job.differences import config_differences
-from samebits.job.inheriting import as_it_was_forked, kept_amendments
+from samebits.job.in_force import kept_amendments
+from samebits.job.inheriting import as_it_was_forked
 from samebits.job.padding import require_plain_rows
 from samebits.job.resuming import resuming
 from samebits.models.trained import lineage

@@ -25,8 +25,7 @@ from samebits.job.data_finder import Era, eras_of
 from samebits.job.deferred_weights import is_elsewhere
 from samebits.job.definition import Job, Recorded
 from samebits.job.hub_commits import at_the_runs_commit
-from samebits.job.in_force import InForce
-from samebits.job.inheriting import kept_amendments
+from samebits.job.in_force import InForce, kept_amendments
 from samebits.job.pinned_files import with_the_runs_files
 from samebits.models.arrays import kept_in_the_run
 from samebits.models.trained import lineage

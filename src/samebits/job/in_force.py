@@ -10,6 +10,7 @@ from typing import NamedTuple
 from samebits import config
 from samebits.config import Settings, Table
 from samebits.job.data_finder import Era, era_after
+from samebits.sources import Sources
 from samebits.store.checkpoints.retention import retention_of
 from samebits.store.log.entries import Generation, RunState
 from samebits.store.log.held_out import HeldOut, generations_of, held_out_for
@@ -93,6 +94,12 @@ def _unusual_retention(generation: Generation) -> Table:
 
 def dotted_settings(settings: Settings) -> Table:
     return config.dotted(config.as_builtins(settings, ""))
+
+
+def kept_amendments(sources: Sources) -> list[str]:
+    """The dotted keys of its spec in which a fork follows its parent, and not its config."""
+    keys = (key for key, _ in sources.passed_over)
+    return [".".join(key) for key in keys if key[0] not in Settings.__struct_fields__]
 
 
 def passed_over_settings(era: Era) -> list[tuple[str, object]]:

@@ -78,11 +78,6 @@ def as_it_was_forked(job: Job, log: RunLog) -> Job:
     return _with_values(job, own, {key: first.get(key) for key in passed_over}, spec)
 
 
-def kept_amendments(sources: Sources) -> list[str]:
-    """The dotted keys in which a fork with these sources follows its parent, not its config."""
-    return [".".join(key) for key in _passed_over(sources)]
-
-
 def with_data_table(job: Job, table: Table) -> Job:
     """`job` with the data of a resolved `[data]` table, which its graph must be able to read."""
     data, held_out = datasets.from_record(table, vocab_of(job.draft))
