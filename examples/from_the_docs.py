@@ -761,19 +761,18 @@ def cap(name):
 
 
 def integer_sum(name, q, step):
-    """The gradient, or None if it saturates."""
+    """The gradient, and whether it saturates."""
     q = q.reshape(-1, *[1] * (weight[name].ndim - 1))
     terms = len(uses[name]) * L
     r = words((train.seed, "offsets", step), 1 + terms)
     p = (np.argsort(r[1:], kind="stable") + (int(r[0]) + 0.5) * 2**-32) / terms
-    total = 0
+    total, saturates = 0, False
     for u, leaves in enumerate(uses[name]):
         for leaf, x in enumerate(leaves):
             t = fma(x, 1 / q, f32(p[u * L + leaf] - 0.5))
-            if abs(t).max() > cap(name):
-                return None
-            total = total + np.rint(t).astype(int)
-    return f32(total) * q
+            saturates |= abs(t).max() > cap(name)
+            total = total + np.rint(np.clip(t, -cap(name), cap(name))).astype(int)
+    return f32(total) * q, saturates
 
 
 def bound(y):
@@ -785,16 +784,27 @@ def term_of(name):
     return largest and 2.0 ** max(math.ceil(math.log2(largest)), -126)
 
 
+def is_noisy(name, q, g):
+    term, terms, rows = term_of(name), len(uses[name]) * L, g.reshape(len(q), -1)
+    squares = rowsum(rows, rows)[:, 0]
+    errors = np.minimum(q * q * f32(rows.shape[1] * terms * (1 / 6)), squares)
+    size, error = (sum(int(x * 2**149) for x in each.tolist()) for each in (squares, errors))
+    usual = int(term * term * 2**149) * terms // 16 if g.size <= 16 else 0
+    return q.max() > bound(term * 2**-10) and (q.max() > term or 9 * error > max(size, usual))
+
+
 def last_try(state, step):
     """A function from a parameter's quanta to that try's. Both tries have the same terms."""
     terms = {name: term_of(name) for name in state}
     first = {name: arrays[-1][:, 0] for name, arrays in state.items()}
+    fresh = {name: bound(terms[name] * 2**-13) for name in state}
+    if step <= 1 + train.delay:
+        return lambda name, q: np.full_like(q, 1 if is_counted(name) else fresh[name])
+    sums = {name: integer_sum(name, first[name], step) for name in state}
+    saturated = [name for name in state if sums[name][1]]
     learned = [name for name in state if terms[name] and not is_counted(name)]
-    largest = max([2**-100, *(terms[name] for name in learned)])
-    if step <= 1 + train.delay or any(first[name].max() > largest for name in learned):
-        fresh = {name: 1 if is_counted(name) else bound(terms[name] * 2**-13) for name in state}
-        return lambda name, q: np.full_like(q, fresh[name])
-    saturated = [name for name in state if integer_sum(name, first[name], step) is None]
+    if noisy := [name for name in learned if is_noisy(name, first[name], sums[name][0])]:
+        return lambda name, q: np.full_like(q, fresh[name]) if name in noisy + saturated else q
     lifts = {name: bound(terms[name] * 32 / cap(name)) for name in saturated}
     return lambda name, q: np.maximum(q, lifts.get(name, 0))
 
@@ -847,7 +857,7 @@ def summed_gradients(state, step, tried):
     if train.gradients != "integer":
         return {name: sum(map(tree, uses[name])) for name in state}
     quanta = {name: tried(name, arrays[-1][:, 0]) for name, arrays in state.items()}
-    return {name: integer_sum(name, quanta[name], step) for name in state}
+    return {name: integer_sum(name, quanta[name], step)[0] for name in state}
 
 
 def update(name, arrays, grad, scale, step, tried):

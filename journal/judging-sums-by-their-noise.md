@@ -43,7 +43,35 @@ I feared that thousands of experts would have some matrix over the limit in ever
 | 32 experts | 200 | 0, 1 | 52%, 25% | 2.3402, 2.3296 |
 | LoRA on SmolLM2-135M, 8 leaves | 40 | 1, 2 | 25%, 18% | 4.3974, 4.3974 |
 
-So these jobs compute 0 to 4% more steps. Nothing larger was measured.
+The two LoRA rows are from before the next section's change. Nothing larger was measured.
+
+## What a tester then found
+
+I had concluded that jobs compute 0 to 4% more steps, from models of two layers. A model tester took 32 layers with LoRA and a batch of 4, and 54 of 100 steps had a second try: any one of hundreds of parameters costs the step.
+These are second tries in 60 steps, and the bits of a coded value, at a width of 32 or 64.
+
+| Rule | 32 layers, LoRA | 32 layers, batch 2 | 2 layers, batch 16 |
+|---|---|---|---|
+| as above | 26, 7.6 bits | 4, 5.9 | 1, 6.0 |
+| a limit of a half | 15, 7.3 | | |
+| quanta rise by an eighth a step, once within 8 times of their aim | 7, 7.5 | 2, 6.5 | 0, 6.6 |
+| adapters' quanta are 4 times finer | 3, 8.9 | | |
+| **8 times finer** | **1, 10.0** | | |
+
+Adapters' sums are few bytes, so they get the finer quanta. The slow rise would cost every dense job a tenth more traffic, so I left it out. Dense jobs with tiny batches still compute up to 12 steps in 100 twice.
+
+The tester also hid a drop behind one large value, since every parameter was held to a usual sum of its largest terms. Only those of up to 16 values are now.
+
+## The time
+
+Old against new, alternately, four runs each on an idle machine with 32 cores. The new side also had other fixes, and not yet the finer adapters.
+
+| Job | Before | Now |
+|---|---|---|
+| `benchmarks/small.toml` with integer sums and `int8-full`, 8 ranks, the first 60 steps | 46.0, 47.7, 48.7, 47.1 s | 49.7, 48.2, 53.0, 55.6 s |
+| Muon on four hosts of a fleet, 14 steps | 44.1, 41.0, 43.3, 48.9 s | 42.1, 40.7, 45.7, 40.5 s |
+
+The first is 8% slower, and 4 of its 60 steps had a second try, which is about that much. The second had the same digests as before, and no difference shows.
 
 ## What it doesn't mend
 

@@ -10,4 +10,4 @@
 
 **Test:** `tests/optim/test_noise.py`: `test_one_parameters_drop_leaves_its_gradient_precise`.
 
-**Cost:** New runs with integer sums have other digests from their first noisy step. Six small jobs computed 0 to 4% more steps. An owner reads its gradient once more.
+**Cost:** New runs with integer sums have other digests from their first noisy step. Small jobs computed 0 to 12% more steps, and a benchmark's first 60 steps took 8% longer. Adapters' sums take a third more bytes. An owner reads its gradient once more.

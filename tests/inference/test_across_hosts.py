@@ -4,6 +4,7 @@ import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -315,3 +316,25 @@ def test_each_host_of_a_split_model_has_a_key_that_no_store_holds(tmp_path, monk
     stored = b"".join(file.read_bytes() for file in tmp_path.rglob("*") if file.is_file())
     for private in first.pair._private, second.pair._private:
         assert private not in stored and private.hex().encode() not in stored
+
+
+@pytest.mark.parametrize("first_try", [[1, 2], [1, 9]])
+def test_tokens_that_a_lost_group_showed_must_be_those_of_the_result(
+    tmp_path, monkeypatch, first_try
+):
+    results, shown = Results(open_store(tmp_path), "results"), []
+    split = splitting.Split(results, None, None, 2, 1, None, splitting.PATIENCE)
+
+    def lose_a_peer(*_, on_message, **options):
+        for message in enumerate(first_try):
+            on_message(message)
+        results.put("result", ([1, 2, 3], "done"))
+        raise splitting.PeerLost(1, "it was killed")
+
+    monkeypatch.setattr(splitting, "run_ranks", lose_a_peer)
+    run = partial(splitting.run_split, split, None, tuple[list[int], str], shown.append, None)
+    if first_try == [1, 2]:
+        assert (run(), shown) == ("done", [1, 2, 3])
+    else:
+        with pytest.raises(samebits.Diverged, match="different tokens"):
+            run()

@@ -1,5 +1,6 @@
 """A step whose integer sums are too noisy for any parameter is computed again."""
 
+import pydoc_data.topics
 from fractions import Fraction
 
 import numpy as np
@@ -7,6 +8,8 @@ import pytest
 
 import samebits
 from samebits import nn
+from samebits.models import LoRA
+from samebits.models.llama import Llama, LlamaConfig
 from samebits.optim import clipping, noise
 from samebits.reference.trainer import Reference
 
@@ -60,6 +63,30 @@ def test_so_does_one_outlying_row_among_thousands_of_leaves():
 
     error, retried = errors_and_tries(spike, batch=4096, width=8)
     assert error < 0.25 and SHOCK + 1 in retried
+
+
+@pytest.mark.slow
+def test_one_large_value_hides_no_drop():
+    def drop(data, rows):
+        data["z"][rows] *= 0.01
+        data["z"][rows[0], 0] = 16.0
+
+    error, retried = errors_and_tries(drop, batch=1024)
+    assert error < 0.25 and SHOCK in retried
+
+
+@pytest.mark.slow
+def test_a_deep_models_adapters_seldom_need_a_second_try():
+    letters = np.frombuffer(pydoc_data.topics.topics["specialnames"].encode(), np.uint8)
+    rows = letters[: 160 * 33].reshape(-1, 33).astype(np.int32)
+    data = {"inputs": rows[:, :-1], "targets": rows[:, 1:]}
+    model, train = (
+        Llama(LlamaConfig(32, 24, 2, 64, 256)),
+        samebits.Train(40, 4, gradients="integer"),
+    )
+    job = samebits.Job(model, data, train, samebits.Optimizer(lr=3e-3), lora=LoRA(rank=4))
+    trainer = Reference(job)
+    assert sum(bool(trainer.step().metrics) for _ in range(40)) <= 4
 
 
 @pytest.mark.parametrize("width", [1, 2, 32])

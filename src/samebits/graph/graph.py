@@ -207,6 +207,12 @@ class Graph(Data, frozen=True, dict=True):
         return frozenset(hidden - outer)
 
     @cached_property
+    def is_mostly_frozen(self) -> bool:
+        """Whether at most a sixteenth of its values are trained, as with adapters."""
+        sizes = [(math.prod(info.shape), info.trainable) for info in self.parameters]
+        return 16 * sum(size for size, trains in sizes if trains) <= sum(size for size, _ in sizes)
+
+    @cached_property
     def types(self) -> tuple[Type, ...]:
         parameters = {info.name: info for info in self.parameters}
         types: list[Type] = []

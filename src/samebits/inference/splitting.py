@@ -5,6 +5,7 @@ loses a peer takes a new ticket, and the next group begins again.
 See journal/running-across-hosts.md.
 """
 
+import json
 import os
 import time
 import warnings
@@ -13,12 +14,13 @@ from contextlib import suppress
 from itertools import count
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 
 from samebits import text
 from samebits.arithmetic import kernels, selftest
 from samebits.cluster.host.secret import agree_on_secret
-from samebits.errors import Damaged, Unavailable
+from samebits.errors import Damaged, Diverged, Unavailable
 from samebits.graph.graph import Graph
 from samebits.inference.batching import Decoders
 from samebits.inference.ranks import Programs, RankState, Result
@@ -91,10 +93,21 @@ def run_split(
 
     Each message is passed on once, whichever groups this host was in.
     """
-    passed_on = losses = 0
+    passed_on: list[str] = []  # encoded as in the result
+    losses = 0
+
+    def pass_on(number: int, message: object) -> None:
+        encoded = json.dumps(msgspec.to_builtins(message))
+        if number == len(passed_on):
+            passed_on.append(encoded)
+            on_message(message)
+        elif encoded != passed_on[number]:
+            raise Diverged(
+                "Two groups of hosts generated different tokens, so what this host has shown may "
+                "be wrong. Check the hosts that were lost, and run the command again."
+            )
 
     def hear(message: object) -> None:
-        nonlocal passed_on
         match message:
             case Read(done, total):
                 on_read(done, total)
@@ -102,9 +115,8 @@ def run_split(
                 warnings.warn(message, stacklevel=2)
             case BaseException():
                 raise message
-            case (number, told) if number == passed_on:
-                passed_on += 1
-                on_message(told)
+            case (int(number), told):
+                pass_on(number, told)
 
     def be_rank(host: int, rank: int, memory: None, process: RankProcess) -> None:
         _work_in_a_group(split, work, process.tell)
@@ -122,8 +134,8 @@ def run_split(
         losses += 1
     split.results.require_no_dispute()
     messages, result = found
-    for message in messages[passed_on:]:
-        on_message(message)
+    for number, message in enumerate(messages):
+        pass_on(number, message)
     return result  # type: ignore[no-any-return]
 
 

@@ -27,6 +27,7 @@ SATURATED, NOT_FINITE, LARGEST = 1, 2, 0x7F800000  # the flags of `kernels.add_r
 LEAST, MOST = 2.0**-100, 2.0**100  # quanta
 
 _FRACTION = 0.25  # of a term's usual value. The sum then errs by 7% of its size.
+_OF_ADAPTERS = _FRACTION / 8  # Their gradients vary far more, and their sums are few bytes.
 _MOST_RISE = F32(2)  # in a step, or a spike would leave the next gradient coarse
 _FIRST_RISE = F32(32)  # in step 1, whose quanta are finer than most rows need
 _HEADROOM = 32  # A term may be this many times the last step's largest.
@@ -35,6 +36,7 @@ _AGREEING = 2.0**-4  # of the largest term, at most, though terms that agree hav
 _RESTING = 2.0**-8  # of the largest term: a row of zeros falls no further
 _COARSEST = 2  # times the smallest term that AdamW remembers, whose weight then moves at 85% pace
 _NOISIEST = 3  # A gradient's norm must be this many times its error's.
+_FEW_VALUES = 16
 _IMPROVABLE = 2.0**-10  # of the largest term: a second try's quanta are then 8 times finer
 _MOST_TERMS = 2**14  # The floor alone is then up to a thousandth of the largest term.
 
@@ -179,13 +181,14 @@ def next_try(spec: Spec, step: int, summary: Summary) -> Try | None:
 def _too_noisy(spec: Spec, step: int, summary: Summary) -> set[str]:
     """The parameters whose gradients err by far more than usual, and needn't."""
     counts, noisy = term_counts(spec, step), set()
+    small = {x.name for x in spec.graph.parameters if math.prod(x.shape) <= _FEW_VALUES}
     for name in summary.terms.keys() - spec.graph.router_biases.keys():
         term, coarsest = summary.terms[name], summary.coarsest[name]
         if coarsest <= bounded(term * _IMPROVABLE):
             continue
         gradient, error = map(int, summary.noise.get(name, Noise()))
         # A few values' terms often cancel by chance, so they are held to the size of a usual sum.
-        usual = int(term * term * UNITS) * counts[name] // 16
+        usual = int(term * term * UNITS) * counts[name] // 16 if name in small else 0
         if coarsest > term or error * _NOISIEST**2 > max(gradient, usual):
             noisy.add(name)
     return noisy
@@ -235,7 +238,8 @@ def following(
     totals = np.empty(len(rows), F32)
     kernels.row_sums(totals, rows)
     root = math.sqrt(spec.leaves(summed.step) * summed.uses)
-    wanted = totals * F32(_FRACTION / rows.shape[1] / root)
+    adapts = spec.judged_sums and (spec.lora or spec.graph.is_mostly_frozen)
+    wanted = totals * F32((_OF_ADAPTERS if adapts else _FRACTION) / rows.shape[1] / root)
     if len(moments) == 2:  # AdamW scales each weight by itself, so it needs the smallest too.
         smallest = np.sqrt(moments[1].reshape(rows.shape).min(1))
         to_a_term = bounded(1 / max(abs(summed.scale) * root, LEAST))
