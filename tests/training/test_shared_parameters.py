@@ -63,6 +63,7 @@ def test_a_fork_of_an_earlier_run_gets_the_rules_of_a_new_one(tmp_path):
     rules = [line.partition(":")[0] for line in changes]
     rules.remove("separate_shuffles")
     rules.remove("uncapped_sums")
+    rules.remove("judged_sums")
     assert rules == ["carried_shares", "median_quanta", "unbiased_sums", "use_offsets"]
     samebits.train_reference(config, tmp_path / "fork", until=23, overrides=keys)
     assert RunLog.open(tmp_path / "fork").spec_after(()).unbiased_sums
