@@ -9,7 +9,7 @@ import re
 from pathlib import Path
 from typing import Any
 
-__version__ = "0.7.0"
+__version__ = "0.8.0.dev0"
 
 _STUB = Path(__file__).with_suffix(".pyi").read_text()
 _HOMES = {name: home for home, name in re.findall(r"^from (\S+) import (\w+)", _STUB, re.MULTILINE)}
