@@ -17,3 +17,5 @@ The rows of a step are those of the generation that committed its record, with t
 Where the log doesn't settle the rows, the receipt says `not_compared`. That is so for releases up to 0.3.0, for restored steps, and for the hosts' own files after an amendment has cut them anew.
 
 One wrong guess: that every generation records `versions`. The reference trainer's have none, so its steps count only from 0.7.0 on, which records `release`.
+
+A second wrong guess was that every generation records its held-out data. A trial of restarts showed a sound run accused: a script had brought other held-out data, and the log still named the first. Such hosts now record their fingerprints as `scripted`. After a restart by an earlier release, and for a class that only states its fingerprint, a loss that is equal counts as compared, and one that differs as not compared.

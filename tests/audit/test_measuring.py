@@ -9,6 +9,8 @@ import samebits
 from samebits.audit import receipts
 from samebits.store.log.run_log import RunLog
 from tests.audit.runs import CONFIG, rewrite, with_step
+from tests.inference.runs import Classifier, points
+from tests.inference.test_across_hosts import Stated
 
 pytestmark = pytest.mark.slow
 
@@ -121,3 +123,43 @@ def test_a_receipt_follows_the_record_of_a_step_that_was_trained_again(run, scor
     assert checked(equal).recomputed[-1].last == 2
     train_again(FIRST | {"eval.batches": 2})
     assert checked(equal).recomputed[-1].last == 1
+
+
+def scripted(held_out):
+    train = samebits.Train(steps=6, batch=8, leaf_rows=4)
+    return samebits.Job(Classifier(), points(200, 0), train, held_out=held_out)
+
+
+def train_by_scripts(run, *held_out):
+    for count, each in enumerate(held_out, 1):
+        samebits.train_reference(scripted(each), run, until=2 * count, overrides={"eval.every": 2})
+
+
+def test_a_script_may_restart_with_other_held_out_data(tmp_path):
+    run, first, other = tmp_path / "own", points(50, 1), points(50, 2)
+    train_by_scripts(run, first, other, first)
+    for held_out, steps in (first, [2, 6]), (other, [4]):
+        seen = []
+        receipt = samebits.replay(run, job=scripted(held_out), plain=True, on_step=seen.append)
+        assert (receipt.result, receipt.not_compared) == ("equal", ("eval/*",))
+        assert [each.step for each in seen if each.eval_loss] == steps
+    rewrite(run, with_step(4, eval_loss=1.0))
+    assert samebits.replay(run, job=scripted(other), plain=True).difference.step == 4
+
+
+def test_one_that_an_earlier_release_kept_no_record_of_accuses_nobody(tmp_path, monkeypatch):
+    run, first = tmp_path / "own", points(50, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(samebits, "__version__", "0.7.0.dev0")
+        patch.setattr("samebits.api.reference_generation.with_held_out", lambda _, entry, __: entry)
+        train_by_scripts(run, first, points(50, 2))
+    receipt = samebits.replay(run, job=scripted(first), plain=True)
+    assert (receipt.result, receipt.not_compared) == ("equal", ("eval/*",))
+
+
+def test_nor_does_a_held_out_class_whose_rows_have_changed(tmp_path):
+    train_by_scripts(run := tmp_path / "own", Stated(fields := points(50, 1)))
+    assert samebits.replay(run, job=scripted(Stated(fields)), plain=True).not_compared == ()
+    fields["x"][1] += 1
+    receipt = samebits.replay(run, job=scripted(Stated(fields)), plain=True)
+    assert (receipt.result, receipt.not_compared) == ("equal", ("eval/*",))

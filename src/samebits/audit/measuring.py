@@ -4,15 +4,16 @@ from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from math import gcd
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from samebits import config
 from samebits import data as datasets
 from samebits.arithmetic.tree import Span
 from samebits.audit.stretches import Stretch
-from samebits.compat.old_held_out import records_its_passes
+from samebits.compat.old_held_out import may_hide_a_scripts_sets, records_its_passes
 from samebits.data.dataset import Rows
-from samebits.data.mixture import to_score
+from samebits.data.mixture import Joined, to_score
 from samebits.data.table import held_out_files, held_out_rows
 from samebits.errors import Damaged, Refused
 from samebits.job import Job
@@ -21,7 +22,7 @@ from samebits.results import held_out
 from samebits.results.record import StepRecord
 from samebits.spec import vocab_of
 from samebits.store.log.entries import Generation
-from samebits.store.log.held_out import HeldOut, as_amended, held_out_for
+from samebits.store.log.held_out import HeldOut, as_amended, held_out_for, held_out_in
 
 NOTHING = config.Evaluation(norms_every=0)  # for a job with no held-out sets
 _SCORES = "eval/"
@@ -33,7 +34,8 @@ class Measures:
 
     A restart may change the held-out sets, or how many rows are used. So each choice of rows
     becomes a set of its own, under its fingerprint. One that is neither among those `brought` nor
-    where the run recorded it is left out.
+    where the run recorded it is left out. So is a score that differs, if its rows may have been
+    others: only a real difference may dispute a run.
     """
 
     def __init__(
@@ -42,6 +44,7 @@ class Measures:
         self._job, self._stretch, self._brought = job, stretch, brought
         self._sets: dict[str, datasets.Dataset] = {}
         self._names: dict[int, dict[str, str]] = {}  # by step, each set's here by its logged prefix
+        self._stated: set[str] = set()  # the sets of classes that only state their fingerprints
         logged = [each for step, each in stretch.steps.items() if after < step <= stretch.last]
         amended = stretch.amendments[-1].settings if stretch.amendments else {}
         known: dict[tuple[str | None, int], dict[str, str]] = {}  # so that files are read once
@@ -68,17 +71,25 @@ class Measures:
         """A step of `job`, with just the measures that the log has for it, by the log's names."""
         if (logged := self._stretch.steps.get(found.step)) is None:
             return found
+        theirs = measures_of(logged)
         ours = {name: value for name, value in found.metrics.items() if name.startswith(_NORMS)}
         for prefix, own in self._names.get(found.step, {}).items():
             for name, value in found.metrics.items():
                 if name.startswith(f"{_SCORES}{own}/"):
-                    ours[prefix + name.removeprefix(_SCORES + own)] = value
-        wanted = {name: ours[name] for name in measures_of(logged) if name in ours}
+                    name = prefix + name.removeprefix(_SCORES + own)
+                    if value == theirs.get(name) or self._has_the_rows_of(found.step, own):
+                        ours[name] = value
+        wanted = {name: ours[name] for name in theirs if name in ours}
         eval_loss = wanted.get("eval/loss")
         if eval_loss is not None:  # One that isn't finite stays a metric, so that it is compared.
             del wanted["eval/loss"]
         metrics = {name: x for name, x in found.metrics.items() if not _is_a_measure(name)}
         return replace(found, eval_loss=eval_loss, metrics=metrics | wanted)
+
+    def _has_the_rows_of(self, step: int, name: str) -> bool:
+        """Whether it is certain that a step was scored on the rows of this set."""
+        generation, log = self._stretch.generations[step], self._stretch.log
+        return name not in self._stated and not may_hide_a_scripts_sets(generation, log)
 
     def _add_sets_of(self, generation: Generation, batches: int) -> dict[str, str]:
         """The name here of each set that a generation scored, by its prefix in the log."""
@@ -87,19 +98,28 @@ class Measures:
             rows = Rows(dataset, Span(0, held_out.rows_used(self._job.graph, dataset, batches)))
             names[prefix] = name = "set-" + rows.seal()[:32]
             self._sets[name] = rows
+            parts = dataset.sources.values() if isinstance(dataset, Joined) else [dataset]
+            if any(part.sample_of_stated() for part in parts):
+                self._stated.add(name)
         return names
 
     def _datasets_of(self, generation: Generation) -> Iterator[tuple[str, datasets.Dataset]]:
         log, vocab = self._stretch.log, vocab_of(self._job.spec)
-        sources = era_after(log, self._stretch.amendments).sources
+        # No amendment changes what a script holds out.
+        sources = era_after(log, self._stretch.amendments if log.sources().data else ()).sources
         try:
+            brought = held_out_in(log.store, generation)
             recorded = held_out_for(log, sources, generation)
         except Damaged:  # `verify` reports that.
             return
-        wanted = {f"{_SCORES}{name}": each for name, each in recorded.sets.items()}
-        # An amendment may have cut the hosts' own files anew, and no fingerprint records that.
-        if not (recorded.own and as_amended(log, recorded, sources) is not recorded):
-            wanted["eval"] = recorded.fingerprint or ""
+        wanted = recorded.by_prefix
+        if brought and brought.scripted is not UNSET:
+            wanted = dict(brought.scripted)
+        # An amendment may have changed the rows of the hosts' own set, with no record of that.
+        if log.sources().data and self._stretch.amendments and wanted != recorded.by_prefix:
+            wanted.pop("eval", None)
+        if recorded.own and as_amended(log, recorded, sources) is not recorded:
+            wanted.pop("eval", None)
         for prefix, fingerprint in wanted.items():
             at_hand = filter(None, (*self._brought, held_out_rows(self._job.data)))
             with suppress(Refused):

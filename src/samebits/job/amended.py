@@ -7,7 +7,7 @@ it works out the spec that is in force from the log, and opens other data only i
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
-from msgspec import Struct
+from msgspec import UNSET, Struct
 from msgspec.structs import replace
 
 from samebits.compat.old_held_out import has_the_files_of_the_first_release
@@ -157,8 +157,13 @@ def for_the_run(job: Job, eras: Sequence[Era]) -> HostJob:
     host.owns_held_out = job.held_out_fingerprint not in known or not first.sources.data
     _require_held_out_apart(host, eras)
     record = replace(host.held_out_record or HeldOut.of(job.sources), own=host.owns_held_out)
+    record = replace(record, scripted=UNSET)
     if not _describes(record, job):
-        host.held_out_record = held_out_in(first.log.store, first.log.state.current)
+        last = held_out_in(first.log.store, first.log.state.current) or recorded[0]
+        last = replace(last, scripted=UNSET)
+        if (own := HeldOut.of(job.sources).by_prefix) != last.by_prefix:
+            last = replace(last, scripted=own)
+        host.held_out_record = None if last == recorded[0] else last
     else:
         host.held_out_record = None if record == recorded[0] else with_its_text(record)
     # Hosts whose configs are of different eras must agree.

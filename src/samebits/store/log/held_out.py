@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 from blake3 import blake3
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from samebits.config import Table
@@ -33,6 +33,9 @@ class HeldOut(Struct, frozen=True):
 
     It is the hosts' `own` if neither the run's start nor an amendment has that `fingerprint`. Its
     `text` is then a hash of its text files, which needs no tokenizer.
+
+    Hosts whose script brought other sets leave all that as it was, for a later start with no
+    config. `scripted` then has the fingerprints of their own sets, by the prefix of their metrics.
     """
 
     fingerprint: str | None
@@ -41,6 +44,13 @@ class HeldOut(Struct, frozen=True):
     sets: dict[str, str]
     own: bool = False
     text: str | None = None
+    scripted: dict[str, str] | UnsetType = UNSET
+
+    @property
+    def by_prefix(self) -> dict[str, str]:
+        """Each set's fingerprint, by the prefix of its metrics."""
+        named = {f"eval/{name}": each for name, each in self.sets.items()}
+        return {"eval": self.fingerprint} | named if self.fingerprint else named
 
     @staticmethod
     def of(sources: Sources) -> "HeldOut":
