@@ -51,4 +51,4 @@ def may_hide_a_scripts_sets(generation: Generation, log: RunLog) -> bool:
     """Whether a script may have restarted the run with held-out data that is not on record."""
     version = generation.release.version if generation.release else generation.versions["samebits"]
     is_a_restart = generation.number > 1 or log.state.origin is not None
-    return is_a_restart and version in ("0.4.0", "0.5.0", "0.6.0", "0.7.0.dev0")
+    return is_a_restart and version in ("0.4.0", "0.5.0", "0.6.0", "0.7.0.dev0", "0.7.0")
