@@ -37,6 +37,16 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Reviewing the last changes of 0.7.0](reviewing-0.7.0.md)
 - [The further notes of release 0.7.0](notes-of-0.7.0.md)
 
+## Decisions of release 0.8.0
+
+- [Which host holds up the job](holding-up.md)
+- [One reading of the job in force](job-in-force.md)
+- [Judging integer sums by their own noise](judging-sums-by-their-noise.md)
+- [Outputs in a bucket](outputs-in-a-bucket.md)
+- [Replaying held-out passes](replaying-held-out-passes.md)
+- [Stays, seniority and the hosts that a fleet needs](stays.md)
+- [What the log says of a difference before a third host has settled it](unsettled-differences.md)
+
 ## Arithmetic and kernels
 
 - [The tree, or order-free fixed-point sums](tree-or-fixed-point.md)

@@ -52,6 +52,17 @@ for them, and gets far more than it did by chance.
 Repeats on idle cores found nothing. These conditions are harsher than CI's: 7 pytest workers on 4 cores, and on each core a process of high
 priority that spins for 0.05 to 0.6 s about every 2 s.
 
+## Two refusals by CI
+
+| Failure | Cause | Now |
+|---|---|---|
+| The test of 1,024 ranks waited 120 s for a step. | It needs about 220 core-seconds, and its ranks are in one login session. Linux shares cores among sessions, so they got as much as one host of another test. | It runs after the others, with the same limits and workload. |
+| `test_parcels_that_overlap_are_never_added_twice` counted a second generation. | Its hosts were killed one after another, and the survivor rightly began one. About a dozen tests assert after such a kill. | `kill` stops several hosts before it kills any. `test_sessions.py` shows the race. |
+| `test_missed_hash.py` found no follower with a large shard. | By reading: the first host can begin alone, and a starved one hands its shards over. | It waits for two owners, and its hosts' paces are fixed. |
+
+I first stopped every launcher before its kill. That would have turned a lone host's crash into a silence for the others, so only kills of several hosts do it.
+A model that had not written these replacements read them, and found each as strict. Whether a starved job of 1,024 ranks still deposes its leader was not tried.
+
 ## The second hunt
 
 Three of four whole runs had each failed one test. No failure below was traced to the product.

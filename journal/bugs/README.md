@@ -1,7 +1,7 @@
 # Bugs, by mechanism
 
 Each file says who found a bug, how it showed, its cause, its fix and its test. Paths and expected failures in it are those of its time.
-A script sorted the files by the words in their names, and else by their tests' folders. So a bug that touches two mechanisms is under only one, and a few are misplaced.
+The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script sorted the others by the words in their names, and else by their tests' folders. So a bug that touches two mechanisms is under only one, and a few are misplaced.
 
 | Mechanism | Bugs |
 |---|--:|
@@ -43,6 +43,100 @@ A script sorted the files by the words in their names, and else by their tests' 
 - [Checkpoints from before a link are never deleted](linked_checkpoints_are_never_deleted_after_a_move.md)
 - [A step of `keep_every` never got its full checkpoint](keep_every_step_never_gets_its_full_checkpoint.md)
 - [The amendment of a stopped job never got its full checkpoint](amendment_of_a_stopped_job_keeps_a_chain_for_ever.md)
+
+## Fixed in 0.8.0
+
+- [Amending a setting restarted the whole fleet](amending_a_setting_restarts_the_whole_fleet.md)
+- [A scheduled backup deleted the checkpoint that was being restored](backup_deletes_what_is_being_restored.md)
+- [Three bad newcomers ended a working fleet](bad_newcomers_end_a_working_fleet.md)
+- [One host whose frames failed their checks restarted the fleet for ever](bad_sender_restarts_the_fleet_for_ever.md)
+- [A clean stop was taken for a crash](clean_stop_is_taken_for_a_crash.md)
+- [A backup that was cut off was called damaged](cut_backup_is_called_damaged.md)
+- [A follower that was cut off deposed a sound leader](cut_off_follower_deposes_a_sound_leader.md)
+- [A cut upload left no model, a wrong one, or files that the same line refused](cut_upload_left_no_model.md)
+- [Damage in an old chain was pinned on the sound full save after it](damage_is_pinned_on_a_later_full_save.md)
+- [Judging each parameter's noise had deep LoRA jobs compute half their steps twice](deep_jobs_compute_most_steps_twice.md)
+- [eval ignored a Megatron index's documents, and asked tokens for a tokenizer](eval_ignored_megatrons_documents.md)
+- [A wrong total, or a leaf with two results, was forgotten with its leader](evidence_is_forgotten_with_its_leader.md)
+- [An export replaced another program's config.json](export_replaced_another_programs_config.md)
+- [Readers took weights that had changed in a temporary file](export_takes_weights_that_its_disk_has_changed.md)
+- [A backup that met damage spoiled the earlier backup](failed_backup_spoils_the_earlier_one.md)
+- [A file that was replaced was read by the old one's header](file_was_read_by_an_old_header.md)
+- [The time to finish ignored a ramp](finish_time_ignores_the_ramp.md)
+- [After new shards and a new weight, the first config was refused](first_config_is_refused_after_new_shards_and_weights.md)
+- [A fleet's first shards ignored the hosts' capacities](first_shards_ignore_capacities.md)
+- [A fleet's host whose uploads failed never ended](fleet_host_whose_uploads_fail_never_ends.md)
+- [`fork` and `config` forgot the run's retention](fork_and_config_forget_the_retention.md)
+- [A fork lost amended settings, and went back to held-out data that had been replaced](fork_loses_amended_settings_and_held_out_data.md)
+- [A fork missed an amendment that began right after its step](fork_misses_the_amendment_at_its_step.md)
+- [A fork with no config refused data that had moved](fork_refuses_data_that_has_moved.md)
+- [A fork with no config kept an earlier release's flawed sums](fork_without_a_config_keeps_flawed_sums.md)
+- [A fork broke the backups of an earlier release's live job](fork_writes_a_newer_format_into_its_parent.md)
+- [A fleet that lacked room did without hosts that it needed](full_fleet_does_without_hosts_that_it_needs.md)
+- [A host that returned to a full fleet hung it](host_that_returns_to_a_full_fleet_hangs_it.md)
+- [A host that waited through a restore was refused](host_that_waits_through_a_restore_is_refused.md)
+- [A host's own reasons to end waited for other hosts](hosts_own_reasons_to_end_wait_for_a_leader.md)
+- [A fork forgot that its parent's machine had failed a self-test](idle_joiner_accuses_nobody.md)
+- [A rewind could not be undone if its steps' records were large](large_records_keep_a_rewind_from_being_undone.md)
+- [A late deletion took the checkpoint that had just been restored](late_deletion_takes_the_restored_checkpoint.md)
+- [A paused host's old finding voided sound steps again](late_finding_voids_sound_steps.md)
+- [A late manifest kept a retired chain for ever](late_manifest_keeps_a_retired_chain.md)
+- [A request for weights was never answered](late_refusal_of_weights_is_lost.md)
+- [With thousands of matrices, a fleet's leader drowned in reports](leader_drowns_in_reports_with_thousands_of_matrices.md)
+- [A leader that lost its links one by one kept the job on the smaller side](leader_loses_its_links_one_by_one.md)
+- [A leader with a notice dropped the full save of a kept step](leaving_leader_drops_a_kept_save.md)
+- [A pattern took a linked folder's files twice](linked_folder_was_read_twice.md)
+- [`log --tensorboard` kept rewound steps, and froze a live job's curves](log_spoils_a_tensorboard_folder.md)
+- [A leader with a lossy link left out its sound hosts](lossy_leader_blames_its_sound_hosts.md)
+- [A lossy link stopped lockstep, and nobody was left out](lossy_link_stops_lockstep.md)
+- [Masks of other names were ignored](masks_of_other_names_were_ignored.md)
+- [One long row turned the next step's gradient to noise](one_long_row_turns_the_next_gradient_to_noise.md)
+- [One host of an older release kept an upgraded fleet out](one_old_host_keeps_an_upgraded_fleet_out.md)
+- [One parameter's gradient was noise after a drop](one_parameters_gradient_is_noise_after_a_drop.md)
+- [One lost request stalled an upload, and two throttled parts lost it](one_request_stalled_or_lost_an_upload.md)
+- [One rotten file ended a run that had only one chain](one_rotten_file_ends_a_young_run.md)
+- [Orderly changes restarted the whole fleet](orderly_changes_restart_the_whole_fleet.md)
+- [An output in a bucket deleted a folder, and earlier versions](output_deleted_a_folder_and_old_versions.md)
+- [A run trained on three parts of four, or on parts of two wholes](parts_were_not_known_as_a_set.md)
+- [Tracing one step ended the fleet's step for good](past_trace_keeps_a_fleet_in_lockstep.md)
+- [A pattern left out a table that was a folder](pattern_left_out_a_table_folder.md)
+- [A paused download blocked every host with that home folder](paused_download_blocked_others.md)
+- [`plan` charged for attention that packing skips, and for too few requests](plan_overprices_packing_and_undercounts_requests.md)
+- [prepare sent a folder's listing with every block of text](prepare_sent_listings_to_workers.md)
+- [A receipt left out the processors that had joined](receipt_omits_a_joiners_processor.md)
+- [Equal replacements that came one by one were all refused](replacements_that_come_one_by_one_are_all_refused.md)
+- [A replay with the hosts' config disputed a sound run](replay_disputes_a_run_whose_folder_has_grown.md)
+- [A wrong held-out loss got the receipt `equal`](replay_passes_a_wrong_held_out_loss.md)
+- [Restore guessed the backup's history from the damaged run](restore_guesses_the_backups_history.md)
+- [The advice for a damaged backup made it unusable](restore_has_no_way_past_a_damaged_backup.md)
+- [Restore with its arguments swapped overwrote the backup](restore_with_swapped_arguments.md)
+- [A checkpoint that `restore` had mended was called damaged again](restored_checkpoint_is_called_damaged_unread.md)
+- [A run that named no tokenizer took another tokenizer's file](run_forgot_its_files_tokenizer.md)
+- [Deleting rewound folders gave one head and seed another sample](sample_depends_on_rewound_folders.md)
+- [A used scratch store scored rows that were gone](scratch_scores_rows_that_have_changed.md)
+- [A second start skipped the check of the vocabulary](second_start_skipped_the_vocabulary.md)
+- [A short pause cost a fleet's host all its work](short_pause_costs_a_fleets_host_all_its_work.md)
+- [A fleet's slow leader stepped down only after its commit](slow_leader_finishes_its_commit_first.md)
+- [One slow link set the pace of the whole fleet](slow_link_sets_the_fleets_pace.md)
+- [A slow store had most hosts left out](slow_store_drops_the_fleets_hosts.md)
+- [A split `generate` could be decrypted with the scratch store's secret](split_generate_is_readable_with_the_secret.md)
+- [A split `generate` kept the wrong text that a lost group had shown](split_generate_keeps_a_lost_groups_wrong_text.md)
+- [Staged outputs and downloaded copies had no checksum](staged_copies_had_no_checksum.md)
+- [A stale host took the job with its old settings](stale_host_takes_the_job_with_its_old_settings.md)
+- [One stalled disk stopped the whole fleet](stalled_disk_stops_the_fleet.md)
+- [A stalled fleet named its sound hosts](stalled_fleet_blames_its_sound_hosts.md)
+- [`status` gave one replica's speed as its host's](status_gives_a_replicas_speed_for_a_fleets_host.md)
+- [`status --check` passed jobs that took no step](status_says_training_with_no_leader_that_does.md)
+- [A child's step 0 gave out its parent's unproven weights](step_0_gives_out_unproven_weights.md)
+- [Steps that came again after a restore were not compared](steps_after_a_restore_are_not_compared.md)
+- [A stop forgot that a spot check had differed](stop_forgets_an_unsettled_difference.md)
+- [`train` waited for ever with a fleet's printed config](train_waits_for_a_fleets_min_hosts.md)
+- [Two hosts of one machine counted as two readers](two_hosts_of_a_machine_agree_on_damage.md)
+- [Restore called a run with an unreadable log another run](unreadable_log_is_called_another_run.md)
+- [A file that couldn't be read was taken for absent](unreadable_was_taken_for_absent.md)
+- [A void deleted checkpoints that may have been sound](void_deletes_sound_checkpoints.md)
+- [The watchdog ended a fleet in a long forward pass](watchdog_ends_a_fleet_in_a_long_forward_pass.md)
+- [One wrong host at a resume had a sound chain called damaged](wrong_host_has_a_chain_called_damaged.md)
 
 ## Wrong results: spot checks, rechecks and verdicts
 

@@ -10,4 +10,4 @@
 
 **Test:** `tests/audit/test_activity.py`, and `test_a_leader_that_waits_for_room_says_so` in `tests/cluster/protocol/fleet/test_room.py`. Three older tests had made up a job from entries alone, and now give it a lease.
 
-**Cost:** `status` waits for up to a time-out if the lease is from the future. A `reference` of a release that wrote no heartbeat shows as `down`. A leader whose clock is behind the reader's by a time-out still shows as `down`.
+**Cost:** `status` waits for up to a time-out if the lease is from the future. A `reference` of a release that wrote no heartbeat shows as `down`. A leader whose clock is behind the reader's by a time-out still shows as `down`. A model tester then showed that a dead job's lease from the future passes for one time-out, when the reader's clock reaches it. That is open.

@@ -50,3 +50,11 @@ def test_a_lease_from_the_future_counts_only_if_it_is_renewed(run, monkeypatch, 
     renew()
     monkeypatch.setattr(activity.time, "sleep", renew if is_alive else lambda _: None)
     assert samebits.status(run).condition == ("training" if is_alive else "down")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A fresh lease is taken on trust.")
+def test_a_dead_job_stays_down_when_our_clock_reaches_its_last_lease(run, monkeypatch):
+    lead(under_way(run, monkeypatch, 3600), "training", ahead=3600, seconds=15.0)
+    later = time.time() + 3601
+    monkeypatch.setattr(time, "time", lambda: later)
+    assert samebits.status(run).condition == "down"
