@@ -12,6 +12,7 @@ from msgspec import Struct, msgpack
 
 from samebits.arithmetic import tree
 from samebits.arithmetic.tree import Span
+from samebits.errors import NonFinite
 from samebits.fleet import hashes
 from samebits.fleet.messages import Conclusion, LeafResult, NamedSums, Summed
 from samebits.optim import clipping, noise, optimizer, quanta, schedules
@@ -49,7 +50,12 @@ def conclude(spec: Spec, shards: Sequence[StateShard], grounds: Grounds) -> Verd
     divisor = metrics.divisor(spec.graph, sums, targets)
     has_weight = metrics.has_weight(spec.graph, sums, targets)
     loss = _summed_loss(results)
-    decision = optimizer.decide(spec, step, loss, divisor, squares, summary, has_weight)
+    try:
+        decision = optimizer.decide(spec, step, loss, divisor, squares, summary, has_weight)
+    except NonFinite:
+        if texts := [each.bad_data for each in results if each.bad_data]:
+            raise NonFinite(texts[0]) from None
+        raise
     found = metrics.of_step(spec.graph, sums, targets)
     found |= metrics.of_saturation(summary.saturated, decision.grad_norm)
     found |= metrics.of_retry(quanta.retried(spec, step, decision.attempt))

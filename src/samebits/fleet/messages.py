@@ -276,13 +276,17 @@ Fact = Settled | Added | Summed | Stored | Prepared | Written
 
 
 class LeafResult(Struct, frozen=True, array_like=True):
-    """What a leaf gives besides its frames, and the `seconds` that its passes took."""
+    """What a leaf gives besides its frames, and the `seconds` that its passes took.
+
+    If a row of it holds NaN or an infinity, `bad_data` is the error for a step that isn't finite.
+    """
 
     loss: float
     targets: int
     named: NamedSums
     worst: Worst
     seconds: float
+    bad_data: str = ""
 
 
 class Leaf(Struct, frozen=True, array_like=True):

@@ -5,9 +5,12 @@ import os
 from collections.abc import Callable
 from functools import partial
 
+import numpy as np
+
 from samebits.arithmetic import float_mode, kernels, selftest
 from samebits.arithmetic.tree import Span
 from samebits.calls.group import Alone
+from samebits.data.dataset import Batch
 from samebits.fleet.compute.attention import AttentionSpool
 from samebits.fleet.compute.memory import ABANDONED, NEWS, PAUSES, ComputeMemory
 from samebits.fleet.compute.orders import NO_LEAF, Ended, Observer, Order, Piece, Unobserved
@@ -16,7 +19,7 @@ from samebits.fleet.messages import LeafResult
 from samebits.fleet.shape import Shape
 from samebits.job import Job
 from samebits.optim import quanta
-from samebits.results import held_out
+from samebits.results import held_out, non_finite
 from samebits.runtime.weights import ReadCounts
 from samebits.system import machine, pages, shared
 from samebits.system.inherited import Inherited
@@ -142,7 +145,16 @@ class ComputeRank:
             return None
         _, loss, targets, sums, worst = self._programs.result_of(program, leaves)
         assert loss is not None
-        return LeafResult(float(loss), targets, named(sums), worst, self._clock.seconds())
+        bad_data = self._bad_data(order, batch)
+        return LeafResult(float(loss), targets, named(sums), worst, self._clock.seconds(), bad_data)
+
+    def _bad_data(self, order: Order, batch: Batch) -> str:
+        """The leader reads no rows, so it can't look for a bad one itself."""
+        if all(np.isfinite(x).all() for x in batch.values() if x.dtype.kind == "f"):
+            return ""
+        spec, size = self._job.spec, self._job.spec.train.leaf_rows
+        first = spec.rows(order.step).lo + order.leaf * size
+        return non_finite.bad_data(spec, self._job.data, order.step, Span(first, first + size))
 
     def _score(self, order: Order) -> LeafResult:
         graph, datasets = self._job.spec.graph, list(self._job.scored_sets.values())
