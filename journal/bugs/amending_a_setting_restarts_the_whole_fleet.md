@@ -12,3 +12,5 @@ A host's processes keep the other settings from their start, so those still rest
 **Test:** `tests/cluster/protocol/fleet/test_generations.py`: `test_an_amendment_of_what_only_a_leader_reads_ends_no_process`. `tests/fleet/test_history.py`: `test_an_amendment_of_min_hosts_ends_no_process`.
 
 **Cost:** None. Steps still wait for the amendment's full save. The gain was not timed on real hosts.
+
+**Still open:** `test_an_amendment_of_the_watchdog_ends_no_process_of_a_fleet` in `tests/cluster/test_open_limits.py` is expected to fail.

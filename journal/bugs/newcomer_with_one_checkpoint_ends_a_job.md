@@ -11,3 +11,5 @@
 **Test:** `test_nor_can_they_if_some_have_helped_with_a_checkpoint` in `tests/cluster/protocol/test_blame.py`.
 
 **Cost:** A job that is itself at fault may take more generations to end, if its hosts came at different times.
+
+**Still open:** In lockstep, four such hosts that crash in turn at one step still end the job. `test_four_proven_newcomers_that_crash_in_turn_end_no_older_host_in_lockstep` in `tests/cluster/test_open_limits.py` is expected to fail.
