@@ -70,8 +70,10 @@ Old against new, alternately, four runs each on an idle machine with 32 cores. T
 |---|---|---|
 | `benchmarks/small.toml` with integer sums and `int8-full`, 8 ranks, the first 60 steps | 46.0, 47.7, 48.7, 47.1 s | 49.7, 48.2, 53.0, 55.6 s |
 | Muon on four hosts of a fleet, 14 steps | 44.1, 41.0, 43.3, 48.9 s | 42.1, 40.7, 45.7, 40.5 s |
+| AdamW on four hosts in lockstep, 12 steps, three runs on later code | 37.2, 33.2, 35.0 s | 38.4, 36.8, 37.1 s |
 
-The first is 8% slower, and 4 of its 60 steps had a second try, which is about that much. The second had the same digests as before, and no difference shows.
+The first is 8% slower, and 4 of its 60 steps had a second try, which is about that much. The second had the same digests as before, and no difference shows. The third had one second try.
+I had meant it to time a fleet without the delay, but it took lockstep, so that is not timed.
 
 ## What it doesn't mend
 

@@ -63,6 +63,8 @@ priority that spins for 0.05 to 0.6 s about every 2 s.
 I first stopped every launcher before its kill. That would have turned a lone host's crash into a silence for the others, so only kills of several hosts do it.
 A model that had not written these replacements read them, and found each as strict. Whether a starved job of 1,024 ranks still deposes its leader was not tried.
 
+Three unchanged hosts also trained Tiny Shakespeare's bytes on the fleet's step, with Muon and the delay, through a kill and a join. All nine digests were the reference's.
+
 ## The second hunt
 
 Three of four whole runs had each failed one test. No failure below was traced to the product.
