@@ -74,6 +74,13 @@ class Replicas:
         pass
 
 
+def fork_no_ranks(job: object, memory: ComputeMemory, *_: object, **__: object) -> list[object]:
+    """The host process waits until its ranks have passed their self-tests."""
+    for _rank in range(memory.shape.ranks):
+        memory.tested.add(0)
+    return []
+
+
 def install(seconds: float) -> None:
     process.Replicas = partial(Replicas, seconds)
-    fleet_processes.fork_ranks = lambda *_, **__: []
+    fleet_processes.fork_ranks = fork_no_ranks
