@@ -46,7 +46,7 @@ from samebits.store.log.run_log import RunLog
 from samebits.store.log.settling import open_settled, with_lasting_head
 from samebits.store.log.survey import last_good_state, survey
 from samebits.store.restores.agreement import pending_rewind, require_current
-from samebits.store.restores.backup_marks import held_logs, mark_as_backup
+from samebits.store.restores.backup_marks import has_had_a_job, held_logs, mark_as_backup
 from samebits.store.restores.incoming import (
     copy_entries,
     finish_incoming,
@@ -111,6 +111,7 @@ def _back_up(source: Store, target: Store) -> Backup:
     with suppress(Damaged):  # The source has those entries too.
         finish_incoming(target)
     _require_own_copy(source, target)
+    _require_no_start_over(source, target)
     mark_as_backup(target, last_index(source) + 1)
     mend_entries(source, target)
     _delete_leftovers(source, target)
@@ -168,6 +169,23 @@ def _require_own_copy(source: Store, target: Store) -> None:
         is_own = True
     if not is_own:
         raise _another_run(source, target)
+
+
+def _require_no_start_over(source: Store, target: Store) -> None:
+    """A run that has lost its checkpoints redoes steps that the copy may still have saved."""
+    state, last = (log := open_settled(source)).state, state_of(target).latest
+    if last is None or last.step <= state.saved:
+        return
+    lost = [each.generation for each in state.damaged if each.step >= last.step]
+    if not lost or any(each.generation <= max(lost) for each in state.checkpoints):
+        return
+    if log.digest_of(last.step) == last.digest and FileCheck(target, Depth.BLOCKS).is_whole(last):
+        places = shlex.join([target.url, source.url])
+        raise Damaged(
+            f"The run in {source.url} has lost its checkpoints, and has saved only up to step "
+            f"{state.saved} again. The backup has step {last.step}, so it stays as it was until "
+            f"the run is back there. To go on from that step now, run `samebits restore {places}`."
+        )
 
 
 def _ever_saved(log: RunLog) -> Iterator[Checkpoint]:
@@ -346,7 +364,7 @@ def _awaits_an_amendments_step(log: RunLog) -> bool:
 
 def _require_amendments_steps(source: Store, target: Store, state: RunState) -> None:
     """A silent job may only be paused or cut off. A source that is itself a backup has no job."""
-    if any(each.after is None for each in state.amendments) and source.list("cluster"):
+    if any(each.after is None for each in state.amendments) and has_had_a_job(source):
         raise Unavailable(
             f"The backup in {target.url} is whole, but may resume to other bits than the run: its "
             "job is silent, and may yet begin an amendment at a later step. Back up again once "

@@ -1,6 +1,6 @@
 """Brings a backup's checkpoints into its run, before the entry that makes the run keep them."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from samebits.errors import Damaged
@@ -41,7 +41,7 @@ class Bringer:
         self._parts: dict[Checkpoint, Checkpoint] = {}  # as the run will name them
 
     def bring(
-        self, wanted: list[Checkpoint], state: RunState
+        self, wanted: list[Checkpoint], state: RunState, require_alone: Callable[[], None]
     ) -> Iterator[tuple[Checkpoint, Checkpoint | Damaged]]:
         """Each checkpoint with its name in the run whose log has the `state`, or its damage."""
         chains: dict[Checkpoint, tuple[Checkpoint, ...]] = {each: (each,) for each in wanted}
@@ -53,12 +53,16 @@ class Bringer:
         generations = {generation: first + at for at, generation in enumerate(old)}
         for each in wanted:
             try:
-                yield each, self._bring(chains[each], state, generations)
+                yield each, self._bring(chains[each], state, generations, require_alone)
             except Damaged as error:
                 yield each, error
 
     def _bring(
-        self, chain: tuple[Checkpoint, ...], state: RunState, generations: dict[int, int]
+        self,
+        chain: tuple[Checkpoint, ...],
+        state: RunState,
+        generations: dict[int, int],
+        require_alone: Callable[[], None],
     ) -> Checkpoint:
         checkpoint, named = chain[-1], set(state.with_files)
         if not named.issuperset(chain) and (twin := self._twin_of(checkpoint, state)):
@@ -69,7 +73,9 @@ class Bringer:
             if not named.issuperset(chain[: at + 1]):
                 stores = self._source, self._target
                 generation = generations[part.generation]
-                self._parts[part] = copy_renamed(*stores, part, generation, self._parts)
+                self._parts[part] = copy_renamed(
+                    *stores, part, generation, self._parts, require_alone
+                )
             elif problems := self.copier.copy(part):
                 raise Damaged(problems[0])
             else:

@@ -32,6 +32,7 @@ from samebits.store.restores.agreement import require_current
 from samebits.store.restores.backup_marks import (
     BACKUP_MARK,
     Hold,
+    has_had_a_job,
     hold_between,
     is_marked_as_backup,
     place_hold,
@@ -65,12 +66,15 @@ def restore(backup: Run, run: Run, step: int | None = None) -> Recovery:
     _require_no_backup(source, target)
     require_current(source)
     _require_the_same_run(log, target)
-    cut_off = _log_of_a_cut_restore(log, target, step)
+    earlier = hold_between(source, target)
+    cut_off = _log_of_a_cut_restore(log, earlier, target, step)
     log = cut_off or _held(log, target)
     try:
         latest = _whole_checkpoint(log, step)
     except (Refused, Damaged):
-        if not cut_off:
+        if earlier:
+            place_hold(source, target, earlier)
+        else:
             release_hold(source, target)
         raise
     try:
@@ -91,17 +95,20 @@ def _restore(log: RunLog, latest: Checkpoint, target: Store) -> Recovery:
     problems = []
 
     def fetch(own: RunLog) -> Brought:
+        def require_alone() -> None:
+            require_the_lease()
+            if own.refresh():  # A prune needs no lease, and may have retired what was just mended.
+                raise _is_being_written(target)
+
         names = {}
-        for old, new in bringer.bring(wanted, own.state):
+        for old, new in bringer.bring(wanted, own.state, require_alone):
             if not isinstance(new, Damaged):
                 names[old] = new
             elif old == latest:
                 raise Damaged(f"{new} The backup changed while it was restored.")
             else:
                 problems.append(f"Not restored: the checkpoint of step {old.step}. {new}")
-        require_the_lease()
-        if own.refresh():  # A prune needs no lease, and may have retired what was just mended.
-            raise _is_being_written(target)
+        require_alone()
         last = replace(read_record(source, log.state.entries - 1), state=log.state)
         return Brought(last, log.state, latest, names)
 
@@ -123,10 +130,10 @@ def _restore(log: RunLog, latest: Checkpoint, target: Store) -> Recovery:
 
 
 def _require_no_backup(source: Store, target: Store) -> None:
-    """Backups of earlier releases have no mark, but they also have no `cluster/`."""
+    """Backups of earlier releases have no mark, but no job has run there either."""
     if is_marked_as_backup(target):
         advice = f"If it is to be a run from now on, delete {target.path(BACKUP_MARK)}."
-    elif last_index(target) >= 0 and source.list("cluster") and not target.list("cluster"):
+    elif last_index(target) >= 0 and has_had_a_job(source) and not has_had_a_job(target):
         if not is_prefix_of(target, source):
             return
         advice = "To bring it up to date, use `samebits backup`."
@@ -152,15 +159,16 @@ def _held(log: RunLog, target: Store) -> RunLog:
     raise Unavailable(f"Something is writing to {source.url}. Stop it, and restore again.")
 
 
-def _log_of_a_cut_restore(log: RunLog, target: Store, step: int | None) -> RunLog | None:
+def _log_of_a_cut_restore(
+    log: RunLog, hold: Hold | None, target: Store, step: int | None
+) -> RunLog | None:
     """The backup's log as an unfinished restore found it, if that is what the user means."""
-    hold = hold_between(log.store, target)
     if not (hold and hold.head != log.head and (then := hold.log_in(log.store))):
         return None
     if step is not None:
         return then if any(each.step == step for each in then.state.checkpoints) else None
-    own = state_of(target)
-    if own.generation <= hold.generation and own.step <= hold.step:
+    seen = state_of(target), log.state  # The run may have lost the entries that show it went on.
+    if all(each.generation <= hold.generation and each.step <= hold.step for each in seen):
         return then
     if then.state.latest == log.state.latest:
         return None

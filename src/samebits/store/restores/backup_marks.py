@@ -57,6 +57,11 @@ def is_marked_as_backup(store: Store) -> bool:
     return True
 
 
+def has_had_a_job(store: Store) -> bool:
+    """A backup has nothing in `cluster/`, but for what a bucket writes with each log entry."""
+    return any(name != "settle" for name in store.list("cluster"))
+
+
 def remove_backup_mark(store: Store) -> None:
     if store.appeared(BACKUP_MARK) is not None:
         store.delete(BACKUP_MARK)
