@@ -1,10 +1,14 @@
 """Hosts of a newer release replace a job's hosts one by one, on a simulated clock."""
 
+from unittest.mock import patch
+
 import pytest
+from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.config import Checkpoints, Cluster
 from samebits.errors import Refused
+from tests.cluster.simulation.amendments import amend
 from tests.cluster.simulation.scenes import (
     ENDLESS,
     TIMEOUT,
@@ -75,6 +79,15 @@ def test_as_many_new_hosts_take_over_from_an_old_job_that_never_shrinks(seed, ho
     new = [Host(world, joining=True) for _ in range(3)]
     assert world.run(3 * TIMEOUT, lambda: last_hosts(world) == names(new))
     assert world.run(4 * TIMEOUT, lambda: all(host.result for host in old))
+
+
+@pytest.mark.slow
+def test_an_amended_min_hosts_counts_in_place_of_the_new_hosts_own():
+    world, _ = old_job(0, 1)
+    amend(world, settings={"cluster.min_hosts": 1})
+    with patch.object(world, "settings", replace(world.settings, cluster=Cluster(min_hosts=3))):
+        new = [Host(world, joining=True) for _ in range(2)]
+    assert world.run(3 * TIMEOUT, lambda: last_hosts(world) == names(new))
 
 
 def test_new_hosts_that_have_ended_are_not_counted():

@@ -49,6 +49,7 @@ class Election:
         self._callers: dict[str, m.Envelope] = {}
         self._held_from = 0.0  # when this lease's holder was first seen
         self._logged_hosts = 0  # of the last generation, when the log was last read
+        self._min_hosts = 1  # this host's, unless an amendment in that log has set it
         self._surplus: int | None = None  # of waiting hosts over an older release's, as last seen
         self._surplus_needed = 0  # which grows if a takeover has failed
         self.same_protocol = True  # whether the leader that this host follows speaks ours
@@ -178,6 +179,8 @@ class Election:
         self._logged_hosts = (
             sum(bool(x.address) for x in state.current.hosts) if state.current else 0
         )
+        own = context.setup.settings.cluster.min_hosts
+        self._min_hosts = state.settings.get("cluster.min_hosts", own)
         outcome = context.setup.release(state, context.setup.last_step)
         if result := context.failure_in(state, other_spec) or outcome:
             context.finish(result)
@@ -278,7 +281,7 @@ class Election:
 
         def counted(waiting: int) -> None:
             self._surplus = waiting - self._logged_hosts
-            are_enough = waiting >= context.setup.settings.cluster.min_hosts
+            are_enough = waiting >= self._min_hosts
             if self._logged_hosts and are_enough and self._surplus >= self._surplus_needed:
                 self._log_read_for = lease.number
                 self._write(lease, taking_over=True)
