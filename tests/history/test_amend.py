@@ -257,3 +257,9 @@ def test_an_amendment_waits_for_the_store_as_long_as_the_hosts_do(monkeypatch):
     monkeypatch.setattr(Store, "claim", noted)
     samebits.amend("run", {"optimizer.lr": 0.01})
     assert timeouts == {7}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The second spec gains `amends`.")
+def test_amendments_of_settings_name_one_spec_so_that_a_fleet_outlasts_them():
+    first, second = (samebits.amend("run", {"checkpoint.keep": keep}) for keep in (3, 4))
+    assert first.spec == second.spec

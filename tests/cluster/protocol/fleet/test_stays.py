@@ -89,6 +89,21 @@ def test_an_error_that_follows_a_step_reaches_the_oldest_host_and_ends_the_job()
     assert errors(world.hosts) == {(SamebitsError, "A row is bad.")}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It waits for its own processes.")
+def test_a_leaving_leader_that_has_lost_its_processes_holds_up_no_step():
+    world = a_fleet()
+    world.sweep = 2
+    world.launch(4, joining=True)
+    go_on(world, 3)
+    with_leaves_of(world.hosts, 1.0)
+    go_on(world, 1)
+    world.run(0.8)  # The step is about to close.
+    schedules.kill_rank(world, leader := world.leader)
+    world.run(0.1)
+    leader.terminate()
+    go_on(world, 3, seconds=10)
+
+
 def test_joiners_that_fail_together_are_all_dismissed_at_their_first_try():
     world = training(2)
     for host in (new := [Host(world, joining=True) for _ in range(3)]):

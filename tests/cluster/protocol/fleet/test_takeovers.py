@@ -38,8 +38,12 @@ def test_no_leaf_is_computed_twice_though_a_new_leaders_generation_is_slow_to_be
     for host in (others := members(world)):
         slow_down(host, host._perform)
     fault(world.leader)
-    assert world.run(30, lambda: len(fleets(world)) == 2)
+    assert world.run(10, lambda: any(host.agent.is_leader for host in others))
+    assert world.run(20, lambda: len(fleets(world)) == 2)
+    logged = world.now
     go_on(world, 3)
+    for host in others:
+        assert any(logged < at < logged + 2 for at, *_ in host.ranks.passes)
     leaves = [(id, leaf) for host in others for _, id, leaf, _ in host.ranks.passes]
     assert len(leaves) == len(set(leaves)), "no leaf is computed twice"
     assert fleets(world) == [1, 1] and not restarted(world)
