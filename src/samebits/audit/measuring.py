@@ -15,7 +15,7 @@ from samebits.compat.old_held_out import may_hide_a_scripts_sets, records_its_pa
 from samebits.data.dataset import Rows
 from samebits.data.mixture import Joined, to_score
 from samebits.data.table import held_out_files, held_out_rows
-from samebits.errors import Damaged, Refused
+from samebits.errors import Damaged, Refused, Unavailable
 from samebits.job import Job
 from samebits.job.data_finder import era_after
 from samebits.results import held_out
@@ -110,7 +110,7 @@ class Measures:
         try:
             brought = held_out_in(log.store, generation)
             recorded = held_out_for(log, sources, generation)
-        except Damaged:  # `verify` reports that.
+        except (Damaged, Unavailable):  # `verify` reports damage.
             return
         wanted = recorded.by_prefix
         if brought and brought.scripted is not UNSET:
@@ -122,7 +122,7 @@ class Measures:
             wanted.pop("eval", None)
         for prefix, fingerprint in wanted.items():
             at_hand = filter(None, (*self._brought, held_out_rows(self._job.data)))
-            with suppress(Refused):
+            with suppress(Refused, Unavailable):
                 found = _with_fingerprint(at_hand, fingerprint)
                 found = found or _with_fingerprint(_opened(recorded, prefix, vocab), fingerprint)
                 if found:

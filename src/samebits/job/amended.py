@@ -78,7 +78,7 @@ def needs_change(job: Job, amendments: Sequence[Amended]) -> bool:
 @in_mid_run()
 def change_for(job: Job, log: RunLog, amendments: tuple[Amended, ...]) -> Change:
     """The change from `job`, which has the run's first spec, to the job after `amendments`."""
-    host = job if isinstance(job, HostJob) else HostJob(job)
+    host = job if isinstance(job, HostJob) else _for_a_new_run(job)
     era, training, held_out = era_after(log, amendments), job.data, job.held_out
     if era.spec.data != host.brought.training:
         try:
@@ -161,8 +161,8 @@ def for_the_run(job: Job, eras: Sequence[Era]) -> HostJob:
     if not _describes(record, job):
         last = held_out_in(first.log.store, first.log.state.current) or recorded[0]
         last = replace(last, scripted=UNSET)
-        if (own := HeldOut.of(job.sources).by_prefix) != last.by_prefix:
-            last = replace(last, scripted=own)
+        scored = job.held_out_fingerprint if host.owns_held_out else recorded[0].fingerprint
+        last = _with_scripted(last, scored, job)
         host.held_out_record = None if last == recorded[0] else last
     else:
         host.held_out_record = None if record == recorded[0] else with_its_text(record)
@@ -171,6 +171,19 @@ def for_the_run(job: Job, eras: Sequence[Era]) -> HostJob:
         host.held_out_fingerprint = recorded[0].fingerprint
     host._spec = first.spec
     return host
+
+
+def _for_a_new_run(job: Job) -> HostJob:
+    host = HostJob(job)
+    host.owns_held_out = held_out_record(job) is not None
+    return host
+
+
+def _with_scripted(record: HeldOut, fingerprint: str | None, job: Job) -> HeldOut:
+    """`record`, for hosts that score the data with this fingerprint, and the job's named sets."""
+    sets = {name: each.seal() for name, each in job.held_out_sets.items()}
+    scored = HeldOut(fingerprint, None, {}, sets).by_prefix
+    return record if scored == record.by_prefix else replace(record, scripted=scored)
 
 
 def _describes(record: HeldOut, job: Job) -> bool:
@@ -201,4 +214,9 @@ def _with_steps(eras: Sequence[Era]) -> Iterable[Era]:
 
 
 def held_out_record(job: Job) -> HeldOut | None:
-    return job.held_out_record if isinstance(job, HostJob) else None
+    if isinstance(job, HostJob):
+        return job.held_out_record
+    # A stored job that begins a run has another's sources, which may name other held-out data.
+    if job.held_out_fingerprint in (job.sources.held_out, None):
+        return None
+    return _with_scripted(HeldOut.of(job.sources), job.held_out_fingerprint, job)
