@@ -13,6 +13,8 @@ from samebits import Refused
 from samebits.api import training
 from samebits.audit.config_in_force import config_of
 from samebits.cluster.events import Notice
+from samebits.cluster.host.facts import terms_of
+from samebits.cluster.protocol.terms import conflicts
 from samebits.errors import Unavailable
 from samebits.history import fork as forking
 from samebits.job import definition
@@ -254,3 +256,93 @@ def test_a_host_fits_its_job_to_a_run_that_came_while_it_waited(monkeypatch):
     monkeypatch.setattr(training, "run_hosts", once_it_is_there)
     assert samebits.join(job, "run", ranks=1, address="127.0.0.1").reason == "finished"
     assert train(None, "run") == train(None, "elsewhere")
+
+
+@pytest.mark.slow
+def test_train_has_nothing_to_wait_for_in_a_finished_run():
+    train(job := config(), "run", until=1)
+    samebits.amend("run", {"cluster.min_hosts": 2})
+    train(job, "run")
+    assert samebits.train(job, "run", ranks=1, on_event=fail_on_a_wait).reason == "finished"
+
+
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_train_does_not_contest_a_fleets_min_hosts(hosts, monkeypatch):
+    def terms(job, settings, *_, named, **__):
+        return terms_of(job, settings, named)
+
+    monkeypatch.setattr(training, "run_hosts", terms)
+    job = config(recipe=RECIPE + "[cluster]\nmin_hosts = 3\n")
+    fleet = samebits.join(job, "run", ranks=1, address="127.0.0.1")
+    own = samebits.train(job, "run", ranks=hosts, hosts=hosts)
+    assert not list(conflicts(fleet, own, running=True))
+
+
+def test_a_fork_from_before_other_data_holds_out_what_its_step_did():
+    train(job := config(SINGLE + "held_out = 16\n", RECIPE + EVAL), "run", until=1)
+    train(job, "run", until=3)
+    samebits.amend("run", {"data.files": "b.npy", "data.held_out": "c.npy"})
+    samebits.train_reference(None, "run", overrides={"data.held_out": "d.npy"})
+    assert samebits.fork("run", None, "fork", step=1)[1] == []
+    assert train(None, "fork", until=3) == [x.digest for x in samebits.committed_steps("run")][1:3]
+    scores = [[x.eval_loss for x in samebits.committed_steps(run)] for run in ("run", "fork")]
+    assert scores[1] == scores[0][1:3]
+
+
+@pytest.mark.parametrize("held_out", ['held_out = "b.npy"\n', '[held_out.b]\nfiles = "b.npy"\n'])
+def test_a_fork_takes_changed_held_out_files_only_if_they_are_named(held_out):
+    train(job := config(SINGLE + held_out), "run", until=1)
+    shard("b.npy")
+    with pytest.raises(Refused, match="has changed since it was recorded"):
+        samebits.fork("run", None, "fork")
+    samebits.fork("run", job, "fork")
+    if held_out.startswith("held_out"):
+        samebits.fork("run", None, "named", overrides={"data.held_out": "b.npy"})
+
+
+def test_a_forks_first_config_is_known_after_new_shards_and_new_weights():
+    train(job := config(PATTERNS), "run", until=1)
+    samebits.amend("run", {"data.sources.a.weight": 2})
+    samebits.fork("run", job, "fork")
+    train(job, "fork", until=2)
+    shard("a2.npy")
+    keys = {"data.sources.a.files": "a*.npy", "data.sources.a.weight": 3}
+    samebits.amend("fork", keys, reshuffle=True)
+    shutil.copytree("fork", "same")
+    assert train(job, "fork") == train(None, "same")
+
+
+def earlier_run(name):
+    shutil.copytree(mended_arithmetic.STORED / "before" / name, "run")
+    script = mended_arithmetic.JOBS[name]()
+    return script, samebits.stored_job("run", script.data, weights=script.weights)
+
+
+def test_a_stored_graph_with_earlier_routers_is_still_its_model_in_a_fork():
+    samebits.fork("run", earlier_run("adapters")[1], "fork")
+    samebits.load("fork", precision="bf16").generate([[1, 2]], max_tokens=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stored graph can't be traced anew")
+def test_a_fork_by_the_stored_job_has_the_mended_routers():
+    script, stored = earlier_run("balanced")
+    samebits.fork("run", stored, "fork")
+    samebits.fork("run", script, "traced")
+    assert RunLog.open("fork").spec_after(()) == RunLog.open("traced").spec_after(())
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="fork doesn't read a pattern as hosts do")
+def test_the_hosts_config_forks_a_run_whose_folder_has_grown():
+    train(job := config(PATTERNS), "run", until=1)
+    shard("a2.npy")
+    assert samebits.fork("run", job, "fork")[1] == []
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="The config matches no one era")
+def test_the_first_config_is_known_after_its_shards_are_replaced_and_deleted():
+    train(job := config(SINGLE.replace("a.npy", "a*.npy")), "run", until=1)
+    os.rename("b.npy", "a2.npy")
+    samebits.amend("run", {"data.files": "a2.npy", "optimizer.lr": 2e-4})
+    train(job, "run", until=2)
+    os.remove("a.npy")
+    assert len(train(job, "run")) == 6

@@ -99,7 +99,10 @@ def train(
     require_counts(ranks=ranks, hosts=hosts, until=until)
     named = _named_keys(job, overrides)
     job, settings = _prepare(job, run, overrides, on_event, hosts=hosts, tp=tp, threads=threads)
-    settings = _for_own_hosts(settings, run, hosts)
+    _require_enough_hosts(job, run, hosts, settings.cluster.timeout)
+    if settings.cluster.min_hosts > hosts:  # That is a fleet's, which keeps it if it is at work.
+        settings = replace(settings, cluster=replace(settings.cluster, min_hosts=1))
+        named -= {"cluster.min_hosts"}
     ranks = ranks or default_ranks(settings.layout.tp, settings.layout.threads, hosts)
     require_a_function(job, open_store(run), until)
     require_a_whole_model(job, (own >= (settings.layout.tp or 1) for own in spread(ranks, hosts)))
@@ -189,17 +192,18 @@ def _fitted_anew(
     return None
 
 
-def _for_own_hosts(settings: Settings, run: str | PathLike[str], hosts: int) -> Settings:
-    """`train` starts all of its hosts, so it waits for none that a fleet's config asks for."""
+def _require_enough_hosts(job: Job, run: str | PathLike[str], hosts: int, timeout: float) -> None:
+    """Refuses a `train` that an amendment would keep waiting for hosts that nobody has started."""
     store = open_store(run)
-    store.timeout = settings.cluster.timeout
-    if (amended := RunLog(store).state.settings.get("cluster.min_hosts", 1)) > hosts:
+    store.timeout = timeout
+    state = RunLog(store).state
+    if state.under_way or state.is_finished(job.draft.train.steps):
+        return
+    if (amended := state.settings.get("cluster.min_hosts", 1)) > hosts:
         raise Refused(
             f"An amendment has set cluster.min_hosts to {amended}, and train starts only {hosts}. "
             "Start the hosts with join, or lower it with samebits amend."
         )
-    fewest = min(settings.cluster.min_hosts, hosts)
-    return replace(settings, cluster=replace(settings.cluster, min_hosts=fewest))
 
 
 def listener(
@@ -355,7 +359,8 @@ def job_for(
         require_same_model(eras[0].spec, resumed.spec)
         require_the_runs_data(resumed, eras)
         return resumed
-    is_retraced = resumed.graph != job.graph and not has_only_newer_rules(job, resumed.graph)
+    same_nodes = resumed.graph in (job.graph, job.graph.with_rules(resumed.graph.rules))
+    is_retraced = not same_nodes and not has_only_newer_rules(job, resumed.graph)
     if is_retraced and on_event:
         on_event(Notice(_RETRACED))
     elif is_retraced:

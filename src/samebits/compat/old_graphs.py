@@ -39,9 +39,12 @@ def by_the_first_rules(job: Job, stored: Graph | None = None) -> Job:
 def forking(job: Job, parent: Spec) -> Job:
     """`job` with the newest rules, whether it was traced now or has a stored spec.
 
-    Its graph has its parent's, if those decided what has Muon's moments, or adapters.
+    Its graph has its parent's, if those decided what has Muon's moments, or adapters. So does a
+    stored graph whose nodes they decided, since readers know a model by tracing it under them.
     """
-    spec = replace(job.spec, graph=job.graph.with_rules(NEWEST_RULES))
+    spec = job.spec
+    if not needs_a_new_trace(spec, job.sources):
+        spec = replace(spec, graph=job.graph.with_rules(NEWEST_RULES))
     job = job.with_spec(spec.with_the_newest_sums().with_the_newest_order())
     ours, theirs = job.draft.lora, parent.lora
     has_its_patterns = ours and theirs and ours.layers == theirs.layers and parent.graph.rules == 1

@@ -14,12 +14,12 @@ from samebits.cluster.protocol.terms import flatten, with_given
 from samebits.compat.old_graphs import needs_a_new_trace
 from samebits.config import Overrides, Settings, Table
 from samebits.data.recorded import addressed
-from samebits.data.table import files_of, has_earlier_rules, named_sets
+from samebits.data.table import files_of, has_earlier_rules, held_out_files, named_sets
 from samebits.errors import Refused
 from samebits.history.amend import TRAIN_KEYS, with_recipe
 from samebits.history.amended_data import amended_table
 from samebits.job import Job
-from samebits.job.data_finder import DataFinder, Era, memo_of
+from samebits.job.data_finder import DataFinder, Era, era_after, memo_of, moved
 from samebits.job.deferred_weights import deferred_weights
 from samebits.job.in_force import OF_THE_CLUSTER, InForce, passed_over_settings
 from samebits.job.inheriting import OTHER_FIELDS, RECIPE, with_the_amendments
@@ -107,7 +107,7 @@ def _resolved(
 
 def _from_the_run(parent: InForce, tables: Table, step: int) -> tuple[Job, Settings]:
     """The stored graph and data, with any keys that an amendment could set."""
-    era, held_out = parent.era, parent.held_out()
+    era, held_out = parent.era, _held_out_after(parent, step)
     sources = replace(era.sources, passed_over=[])
     if not sources.data:
         raise Refused(
@@ -129,6 +129,7 @@ def _from_the_run(parent: InForce, tables: Table, step: int) -> tuple[Job, Setti
     except Mismatch as error:
         raise Refused(f"The run's starting weights have changed. {error}") from None
     _require_the_unnamed_sources(era, keys, memo)
+    _require_the_unnamed_held_out(held_out, keys, vocab_of(spec))
     sources = replace(sources, data=parent.data_table(held_out))
     table = amended_table(sources, HeldOut.of(sources), keys) if keys else sources.data
     data, scored = datasets.from_record(table, vocab_of(spec))
@@ -138,9 +139,38 @@ def _from_the_run(parent: InForce, tables: Table, step: int) -> tuple[Job, Setti
         raise Refused(OTHER_FIELDS)
     job = Job.stored(spec, data, weights)
     sets, kept = named_sets(held_out.tables, table, Path(), vocab_of(spec), kept=held_out.tables)
+    for name, dataset in sets.items():
+        if held_out.sets.get(name) not in (dataset.seal(), None):
+            raise Refused(
+                f"The held-out set {name} has changed since it was recorded. Restore it, or to "
+                "take it as it is, give `fork` the run's config too."
+            )
     job.sources = replace(sources, data=table, held_out_tables=kept, held_out_sets={})
     job.hold_out(sets)
     return job.with_data(data, scored), config.convert(tables, Settings)
+
+
+def _held_out_after(parent: InForce, step: int) -> HeldOut:
+    """That of the last hosts, unless they brought it for other training data than this step's."""
+    log = parent.era.log
+    last = era_after(log, log.state.amendments_through(log.state.step))
+    if last.spec.data != parent.era.spec.data:
+        parent = InForce(parent.era, InForce.at(log, step + 1).generation)
+    return parent.held_out()
+
+
+def _require_the_unnamed_held_out(held_out: HeldOut, keys: Table, vocab: int) -> None:
+    if not held_out.table or keys.keys() & {"held_out", "held_out_mask", "tokenizer"}:
+        return
+    try:
+        found = held_out_files(held_out.table, vocab).seal()
+    except Refused as problem:
+        raise moved(problem, "--set data.held_out=PATH") from None
+    if held_out.fingerprint not in (found, None):
+        raise Refused(
+            "The run's held-out data has changed since it was recorded. Restore it, or to take it "
+            "as it is, name it with --set data.held_out=PATH."
+        )
 
 
 def _require_the_unnamed_sources(era: Era, keys: Table, memo: datasets.Memo) -> None:

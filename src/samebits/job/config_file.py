@@ -92,7 +92,7 @@ def _with_the_runs_files(file: _File, base: Path, eras: Sequence[Era]) -> _File:
         if era.sources.data.get("sources", {}).keys() == names and _may_have_the_recipe(file, era)
     ]
     records = []
-    for era in sorted(fitting, key=lambda era: _other_keys(file.data, base, era.sources.data)):
+    for era in sorted(fitting, key=lambda era: _other_keys(file.data, base, era)):
         data = era.sources.data
         record = {"data": {key: data[key] for key in data if not key.startswith("held_out")}}
         if era.log.state.under_way:
@@ -111,12 +111,16 @@ def _may_have_the_recipe(file: _File, era: Era) -> bool:
     spec = era.spec
     if (spec.train, spec.optimizer, spec.schedule) == (file.train, file.optimizer, file.schedule):
         return True
-    kept = [] if era.amendments else kept_amendments(era.sources)
+    kept = _passed_over_in(era)
     return bool(kept) and not any(key.endswith((".files", ".mask")) for key in kept)
 
 
-def _other_keys(written: config.Table, base: Path, recorded: config.Table) -> int:
-    """In how many keys a `[data]` table differs from one on record, whatever files they match."""
+def _passed_over_in(era: Era) -> list[str]:
+    return [] if era.amendments else kept_amendments(era.sources)
+
+
+def _other_keys(written: config.Table, base: Path, era: Era) -> int:
+    """In how many keys a `[data]` table differs from an era's, whatever files they match."""
 
     def comparable(table: config.Table) -> config.Table:
         values = config.dotted(msgspec.json.decode(msgspec.json.encode(table, enc_hook=str)))
@@ -126,10 +130,11 @@ def _other_keys(written: config.Table, base: Path, recorded: config.Table) -> in
                 values[key] = bool(value) or None
         return values
 
-    ours, theirs = comparable(written), comparable(recorded)
+    ours, theirs = comparable(written), comparable(era.sources.data)
     if isinstance(name := ours.get("tokenizer"), str) and os.path.exists(base / name):
         ours["tokenizer"] = os.path.abspath(base / name)
-    return sum(ours.get(key) != theirs.get(key) for key in ours.keys() | theirs.keys())
+    other = {f"data.{key}" for key in ours | theirs if ours.get(key) != theirs.get(key)}
+    return len(other.difference(_passed_over_in(era)))
 
 
 def _with_a_lost_folder(
