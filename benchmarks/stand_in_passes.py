@@ -27,6 +27,9 @@ class Replicas:
     def free(self) -> int:
         return self._running is None
 
+    def moving(self) -> set[TryId]:
+        return {self._running} if self._running else set()
+
     def run(
         self,
         id: TryId,
