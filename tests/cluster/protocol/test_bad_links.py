@@ -53,6 +53,21 @@ def test_only_the_host_with_a_lossy_link_is_left_out(kind, role, seed):
 
 @pytest.mark.slow
 @kinds
+def test_two_bad_links_of_three_do_not_outvote_a_leader_whose_third_is_sound(kind):
+    world = a_job(kind, 4, min_hosts=2)
+    leader, (worst, bad, sound) = world.leader, members(world)
+    for _ in range(2):
+        world.cut([worst, bad], [leader], 2.5)
+        world.run(5)
+    for _ in range(4):
+        world.cut([worst], [leader], 8)
+        world.run(10)
+    assert at_work(world) == names([leader, bad, sound])
+    assert world.leader is leader
+
+
+@pytest.mark.slow
+@kinds
 def test_a_leader_that_loses_its_links_one_by_one_gives_way_to_the_larger_side(kind):
     world = a_job(kind, 5)
     leader, others = world.leader, members(world)
@@ -139,6 +154,28 @@ def test_lockstep_leaves_out_the_host_whose_frames_must_be_sent_again_and_again(
     world.run(2 * TIMEOUT)  # A short cut can look like that for so long.
     assert len(world.promises.generations) == 1
     assert world.run(TIMEOUT, lambda: last_hosts(world) == names(others))
+
+
+@roles
+@pytest.mark.parametrize("hosts", [3, 5])
+def test_so_it_does_if_all_others_resend_to_it_at_once(role, hosts):
+    """As when its link drops only large packets."""
+    world = on_machines(hosts, ips=hosts)
+    lossy = pick(world, role)
+    others = [host for host in world.hosts if host is not lossy]
+    rank = [host.name for host in world.promises.generations[0].hosts].index(lossy.name)
+    for host in others:
+        host.deliver(m.Activity(1, resends_to=rank))
+    assert world.run(3 * TIMEOUT, lambda: last_hosts(world) == names(others))
+
+
+@pytest.mark.xfail(strict=True, reason="One link doesn't tell which of its ends is at fault.")
+def test_so_it_does_if_only_its_own_frame_is_stuck():
+    world = on_machines(3, ips=3)
+    lossy = world.leader
+    resend(world, [(lossy, members(world)[0])])
+    assert world.run(3 * TIMEOUT, lambda: len(last_hosts(world)) == 2)
+    assert last_hosts(world) == names([host for host in world.hosts if host is not lossy])
 
 
 @pytest.mark.parametrize("cause", ["a full network", "one machine"])

@@ -69,6 +69,19 @@ def test_hosts_that_take_turns_at_being_late_all_stay():
     assert not world.dropped
 
 
+@pytest.mark.xfail(strict=True, reason="A debt isn't set against other hosts' earlier delays.")
+def test_so_they_do_if_a_store_that_stalls_at_random_picks_one_twice_in_a_row():
+    waits, names = Waits("a", PATIENCE, WATCHDOG), set("abcd")
+    host = SimpleNamespace(has_reported=True, moved_at=0, report=Report(1, Serial()))
+    hosts, loads = dict.fromkeys(names, host), dict.fromkeys(names, 100)
+    for step, late in enumerate("abcdabb"):
+        for second in range(13):
+            updating = {late} if second else names
+            work = Work(updating, updating, names - updating, *[set()] * 4, {})
+            assert not waits.to_drop(hosts, loads, work, None, 13 * step + second)
+        waits.on_committed(0)
+
+
 @pytest.mark.parametrize("hosts", [3, 4])
 @pytest.mark.parametrize("is_slow_for_all", [False, True])
 def test_an_owner_with_a_slow_link_is_left_out_unless_all_have_one(hosts, is_slow_for_all):

@@ -44,13 +44,15 @@ class LossyLinks:
         self._ips = {host.name: host.address.rpartition(":")[0] for host in tracker.plan.hosts}
 
     def find(self) -> list[str]:
-        """Both ends are charged, so a bad link's host owes most. A full network charges all."""
-        context, tracker, ends = self._context, self._tracker, set()
+        """The end that all such links share is charged, or else every end, as in a full network."""
+        context, tracker, links = self._context, self._tracker, []
         for name, activity in tracker.activities.items():
             if activity.resends_to is not None:
                 peer = tracker.plan.host_of(activity.resends_to)
                 if self._ips[name] != self._ips[peer]:
-                    ends |= {name, peer}
+                    links.append({name, peer})
+        ends = set[str]().union(*links)
+        ends = ends.intersection(*links) or ends
         self._debts.charge(ends, context.now)
         if not ends.intersection(self._debts.over(max(WORTH_A_LOSS, CUT * context.timeout))):
             return []

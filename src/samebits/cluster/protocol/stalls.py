@@ -69,15 +69,21 @@ class Stalls:
         """A link has two ends. If most of the leader's keep failing, their common end is the cause.
 
         A host that is only starved misses nothing that it was awake for. So it takes both ends'
-        word, or else a host that is flapping.
+        word, or else a host that is flapping. The leader and the hosts whose links never failed
+        must be the smaller side.
         """
         lately = (name for name, spans in self._of_member.items() if self._recent(spans))
         others = {*members, *lately} - {self._context.name}
         bad = [name for name in others if self._has_a_bad_link(name)]
-        return len(bad) > 1 and 2 * len(bad) > len(others)
+        sound = [name for name in others if not any(self._silences_on_link(name))]
+        return len(bad) > 1 + len(sound) and 2 * len(bad) > len(others)
+
+    def _silences_on_link(self, name: str) -> list[int]:
+        """How many the leader has timed lately, and how many that member has."""
+        return [len(self._recent(x[name])) for x in (self._of_member, self._of_leader)]
 
     def _has_a_bad_link(self, name: str) -> bool:
-        ours, theirs = (len(self._recent(x[name])) for x in (self._of_member, self._of_leader))
+        ours, theirs = self._silences_on_link(name)
         is_mutual = ours > 0 and theirs > 0 and ours + theirs >= SILENCES
         return is_mutual or self._over(self._of_member[name])
 
