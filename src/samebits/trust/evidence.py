@@ -30,6 +30,7 @@ from samebits.trust.faults import Gap, joined, machine_of, share_cores
 from samebits.trust.rechecks import (
     ANY_MACHINE,
     LOGGED,
+    TWO_LOADS,
     UNSETTLED,
     Agreement,
     Dispute,
@@ -197,6 +198,8 @@ def _after_dispute(state: RunState, dispute: Dispute) -> RunState:
     step, cause = dispute.step, two_results(dispute.step)
     if dispute.is_of_a_total:
         cause = f"a total of step {step} failed its check"
+    elif dispute.difference == TWO_LOADS:
+        cause = "a checkpoint was loaded to two digests"
     state = replace(state, rechecks=replace(state.rechecks, dispute=dispute))
     doubt = dispute.doubt_about(dispute.doubted, state.step)
     if dispute.repeated or not state.first_step < step <= state.step:

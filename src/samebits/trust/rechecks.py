@@ -11,6 +11,7 @@ from samebits.trust.faults import Count, Gap, machine_of, share_cores
 ANY_MACHINE = ""  # as a hostname: the log doesn't know which machine it was
 LOGGED = ""  # as a difference: the result that the log has
 UNSETTLED = "a spot check differed"  # as a cause: it accuses nobody, since a void is to follow
+TWO_LOADS = "Hosts have loaded one checkpoint to two digests."  # as a difference
 TRIES_KEPT = 16
 
 

@@ -17,6 +17,7 @@ from samebits.cluster.protocol import (
 )
 from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.context import Context
+from samebits.cluster.protocol.damage import Loads
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.fleet.takeover import wrong_results
@@ -36,7 +37,7 @@ from samebits.store.log.earlier_tries import NO_DIGEST
 from samebits.store.log.entries import Redone, Unproven
 from samebits.store.log.parts import Checkpoint
 from samebits.trust.faults import Gap
-from samebits.trust.rechecks import Agreement, Dispute, wrong_total
+from samebits.trust.rechecks import TWO_LOADS, Agreement, Dispute, wrong_total
 from samebits.trust.unproven import disputed_step
 
 
@@ -61,6 +62,7 @@ class Referee:
         self._halt, self._voided = halt, voided
         self._failures_heard: set[tuple[str, int]] = set()  # of self-tests: host and generation
         self.turns, self.reported = Turns(), Reported()
+        self._loads = Loads()
         self._disputed: Tracker | None = None  # whose leaf with two results is in the log
         self._mended: tuple[Checkpoint, ...] | None = None  # until a recheck has lacked a start
         self._too_few: Jury | None = None  # the machines among which a recheck found no jury
@@ -98,6 +100,8 @@ class Referee:
             self._dispute_total(*total, tracker, pongs)
         elif isinstance(tracker, FleetTracker) and self.has_unlogged_leaf(tracker):
             self._dispute_leaf(tracker)
+        elif tracker and (loaders := self._loaders_to_doubt(tracker)):
+            self._dispute_loads(tracker, loaders)
         elif bar := wrong_hosts.singled_out(self._hosts, needed, state):
             self._halt()
             self._log.propose(bar, self._on_void, afresh=lambda: None)
@@ -125,6 +129,17 @@ class Referee:
         redo = _redo_by(tracker.plan, state.step + 1, str(tracker.table.failure))
         workers = state.current.workers if state.current else ()
         self._act_on(rulings.Ruling(Redone(disputed=replace(redo, doubted=tuple(sorted(workers))))))
+
+    def _loaders_to_doubt(self, tracker: Tracker) -> set[str]:
+        loaders = self._loads.disagree(tracker.plan, self._troubles_in(tracker), tracker.ready)
+        return set() if loaders <= self._log.state.rechecks.doubted else loaders
+
+    def _dispute_loads(self, tracker: Tracker, loaders: set[str]) -> None:
+        """A load that has failed ends by itself, and then meets the failure policy."""
+        if tracker.ready:
+            self._halt()
+        redo = _redo_by(tracker.plan, self._log.state.step + 1, TWO_LOADS)
+        self._act_on(rulings.Ruling(Redone(disputed=replace(redo, doubted=tuple(sorted(loaders))))))
 
     def _dispute_total(
         self, owner: Peer, trouble: m.Trouble, tracker: Tracker | None, pongs: list[m.Pong]

@@ -90,3 +90,28 @@ def test_damage_in_an_old_chain_is_not_pinned_on_the_full_save_after_it(part):
         world.run(3)
     go_on(world, 2, seconds=90)
     assert len(world.promises.generations) == 1 and not state_of(world).damaged
+
+
+@pytest.mark.parametrize("min_hosts", [2, 3])
+def test_a_machine_that_has_loaded_to_another_digest_trains_only_in_doubt(min_hosts, monkeypatch):
+    world = training(checkpoint=NO_FULL_SAVES, min_hosts=min_hosts)
+    rebuilds_wrongly(resumed_on(world, "xab"), monkeypatch)
+    go_on(world, 1, seconds=120)
+    assert "x" in state_of(world).rechecks.doubted
+
+
+def test_so_does_one_whose_next_load_passes(monkeypatch):
+    world = training(checkpoint=NO_FULL_SAVES, min_hosts=3)
+    rebuilds_wrongly(bad := resumed_on(world, "xab"), monkeypatch)
+    assert world.run(60, lambda: len(world.promises.generations) == 3)
+    bad.clear()
+    go_on(world, 1, seconds=120)
+    assert "x" in state_of(world).rechecks.doubted
+
+
+def test_the_log_has_two_digests_before_any_host_is_left_out(monkeypatch):
+    """A leader that is left out may step down, and the next has only the log."""
+    world = training(checkpoint=NO_FULL_SAVES, min_hosts=2)
+    rebuilds_wrongly(resumed_on(world, "xab"), monkeypatch)
+    assert world.run(120, lambda: world.promises.generations[-1].quarantined)
+    assert "x" in state_of(world).rechecks.doubted
