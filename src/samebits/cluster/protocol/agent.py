@@ -107,10 +107,10 @@ class Agent:
 
     @property
     def unlogged_finding(self) -> m.Finding | None:
-        return self._follower.unlogged
+        return self._follower.unlogged or self._context.unlogged_leaf
 
     def _exit(self) -> None:
-        if finding := self._follower.unlogged:
+        if finding := self.unlogged_finding:
             self._context.actions.append(Show(last_words(finding)))
         self._follower.halt()
         self._follower.tell(m.Bye())

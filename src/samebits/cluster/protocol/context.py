@@ -214,6 +214,7 @@ class Context:
         self.inbox: deque[Event] = deque()
         self.actions: list[Action] = []
         self.result: m.Result | None = None
+        self.unlogged_leaf: m.Finding | None = None  # with two results, seen as a leader
         self.clock = float("inf")  # the real time, pauses included
         self.generation = 0  # the last one that this host was in
         self.pings = 0  # counted across spells as leader, so that no old answer looks new

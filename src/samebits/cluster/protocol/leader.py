@@ -228,6 +228,8 @@ class Leader:
         self._admission.review(self._log.state.amended_keys)
         self._gatherer.note_failed_tests()
         self._policy.take_back_readmitted(self._log.state)
+        if monitor:
+            self._referee.keep_leaf(monitor.tracker)
         may_write = not (self._log.busy or self.result)
         if may_write and self._referee.log_news(monitor.tracker if monitor else None):
             return

@@ -16,6 +16,7 @@ from samebits.cluster.protocol import (
     wrong_hosts,
 )
 from samebits.cluster.protocol.actions import Show
+from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.damage import Loads
 from samebits.cluster.protocol.ending import Ending
@@ -79,7 +80,7 @@ class Referee:
     def is_barred(self, name: str, hostname: str) -> bool:
         return bool(self._log.state.checks.against(name, hostname, confirmed=True))
 
-    def log_news(self, tracker: Tracker | None) -> bool:
+    def log_news(self, tracker: CommitTracker | FleetTracker | None) -> bool:
         """Starts to log a wrong result that the log lacks. Returns whether there was one."""
         state, needed = self._log.state, self._context.setup.settings.cluster.min_hosts
         pongs = [member.pong for member in self._membership.members.values()]
@@ -123,18 +124,31 @@ class Referee:
         failure = tracker.table.failure if isinstance(tracker, FleetTracker) else None
         return isinstance(failure, DifferentSums) and tracker is not self._disputed
 
+    def keep_leaf(self, tracker: Tracker) -> None:
+        """Has this machine keep such a leaf, since the store may be down until the job's end."""
+        if isinstance(tracker, FleetTracker) and self.has_unlogged_leaf(tracker):
+            hosts, text = tracker.plan.working_hosts, str(tracker.table.failure)
+            finding = wrong_hosts.finding_of_a_leaf(hosts, text, self._log.state)
+            self._context.unlogged_leaf = finding
+
     def _dispute_leaf(self, tracker: FleetTracker) -> None:
         """Neither result is committed, but the wrong one's host may have spoiled earlier steps."""
         state, self._disputed = self._log.state, tracker
         redo = _redo_by(tracker.plan, state.step + 1, str(tracker.table.failure))
         workers = state.current.workers if state.current else ()
-        self._act_on(rulings.Ruling(Redone(disputed=replace(redo, doubted=tuple(sorted(workers))))))
+        ruling = rulings.Ruling(Redone(disputed=replace(redo, doubted=tuple(sorted(workers)))))
 
-    def _loaders_to_doubt(self, tracker: Tracker) -> set[str]:
+        def logged() -> None:
+            self._context.unlogged_leaf = None
+            self._on_ruling(ruling)
+
+        self._log.append(ruling.entry, logged)
+
+    def _loaders_to_doubt(self, tracker: CommitTracker | FleetTracker) -> set[str]:
         loaders = self._loads.disagree(tracker.plan, self._troubles_in(tracker), tracker.ready)
         return set() if loaders <= self._log.state.rechecks.doubted else loaders
 
-    def _dispute_loads(self, tracker: Tracker, loaders: set[str]) -> None:
+    def _dispute_loads(self, tracker: CommitTracker | FleetTracker, loaders: set[str]) -> None:
         """A load that has failed ends by itself, and then meets the failure policy."""
         if tracker.ready:
             self._halt()

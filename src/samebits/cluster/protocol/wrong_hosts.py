@@ -61,6 +61,12 @@ def finding_of_a_total(owner: Peer, trouble: m.Trouble, step: int) -> m.Finding:
     return m.Finding(trouble.generation, step, (suspect,), text)
 
 
+def finding_of_a_leaf(hosts: Iterable[Peer], text: str, state: RunState) -> m.Finding:
+    """For a leader's machine to keep. It suspects all of the fleet's `hosts`, as a dispute does."""
+    suspects = tuple(Suspect(host.name, host.hostname, False) for host in hosts if host.hostname)
+    return m.Finding(state.generation, state.step + 1, suspects, text)
+
+
 def confirmed_difference(state: RunState) -> m.Finding | None:
     """The search has shown a committed step to be wrong. It names no host."""
     dispute = state.rechecks.dispute

@@ -223,3 +223,14 @@ def test_the_promises_hold_among_faults_that_strike_in_long_inquiries(first, mon
         except Exception as error:
             error.add_note(f"The seed is {seed}.")
             raise
+
+
+def test_the_leaders_machine_keeps_a_leaf_with_two_results_until_the_log_has_it():
+    world, wrong, other, _ = a_scene()
+    leader = world.leader
+    a_leaf(world, wrong, other)
+    world.fail_store("down", 2.0)
+    world.run(1)
+    assert wrong.address in {host.hostname for host in leader.agent.unlogged_finding.hosts}
+    world.run(TIMEOUT)
+    assert wrong.address in suspected(world) and not leader.agent.unlogged_finding
