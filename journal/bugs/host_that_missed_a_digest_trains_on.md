@@ -6,7 +6,9 @@
 
 **Cause:** The job got past the wrong host, but logged nothing. In a fleet this came with the fix that stopped calling the chain damaged, which used to end the job.
 
-**Fix:** Two digests for one checkpoint are a wrong result. The leader logs a dispute as soon as a load passes or gives another digest, which puts the machines of both loads in doubt. That is before it leaves any host out, since a leader that is left out may step down. In the script, the rechecks then barred the wrong machine.
+**Fix:** Two digests for one increment are a wrong result. The leader logs a dispute as soon as a load passes or gives another digest, which puts the machines of both loads in doubt. That is before it leaves any host out, since a leader that is left out may step down. In the script, the rechecks then barred the wrong machine.
+
+My first fix doubted a machine again that was in doubt already, and counted full checkpoints, whose load computes no update. Each failed an existing test, and I left both tests as they were.
 
 **Test:** `tests/cluster/protocol/fleet/test_damage.py`.
 

@@ -320,3 +320,42 @@ def test_a_host_that_finds_its_rows_changed_keeps_no_wrong_step():
     start(world, "bad a b c")
     assert world.run(20 * TIMEOUT, lambda: world.promises.step > 150 and passes(world))
     assert not world.promises.wrong_steps
+
+
+def test_the_next_leader_hears_of_changed_rows():
+    def read_changed_rows(ranks, step):
+        misread(ranks, step)
+        is_bad = ranks.plan.hosts[ranks.index].hostname == "bad"
+        if hit := is_bad and (step, ranks.plan.generation) == (53, 1):
+            ranks.trouble("error", f"A row has changed.{ONLY_SAMPLED}", Refused.exit_code)
+            assert world.leader is not ranks.host
+            world.leader.kill()
+            steps.clear()
+        return hit
+
+    world = misreading(steps := [49], "bad")
+    misread, world.sabotage = world.sabotage, read_changed_rows
+    world.write_seconds = 0.001
+    world.excuses.add(Refused)
+    start(world, "bad a b c")
+    assert world.run(20 * TIMEOUT, lambda: world.promises.step > 150 and passes(world))
+    assert not world.promises.wrong_steps
+
+
+@pytest.mark.xfail(strict=True, reason="Only its own leader logs a step that was not finite.")
+def test_the_next_leader_hears_of_a_step_that_was_not_finite():
+    def overflow_once(ranks, step):
+        misread(ranks, step)
+        if hit := step == 53 and ranks.plan.generation == 1:
+            ranks.trouble("error", "The loss is not finite.", NonFinite.exit_code)
+            if steps:
+                world.leader.kill()
+            steps.clear()
+        return hit
+
+    world = misreading(steps := [49], "bad")
+    misread, world.sabotage = world.sabotage, overflow_once
+    world.write_seconds = 0.001
+    start(world, "bad a b c")
+    assert world.run(20 * TIMEOUT, lambda: world.promises.step > 150)
+    assert not wrong_steps_that_pass(world)

@@ -36,6 +36,7 @@ class Loads:
         """The hostnames behind this load and an earlier one, once they have had two digests.
 
         One of those computes wrongly, and would go on to commit steps as soon as a load passed.
+        Only an increment counts, since it takes an update to load one.
         """
         if not (self._missed or troubles):
             return set()
@@ -43,7 +44,7 @@ class Loads:
         parts = plan.checkpoint, *plan.chain
         others = [key for key in self._missed if is_loaded and key[0] in parts]
         for trouble in troubles:
-            if trouble.shared and (part := part_of(trouble, plan)):
+            if trouble.shared and (part := part_of(trouble, plan)) and part.is_increment:
                 key = part, bool(plan.fleet)
                 text, before = self._missed.setdefault(key, (trouble.failure.text, set()))
                 before.update(hostnames)

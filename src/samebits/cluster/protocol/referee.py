@@ -146,7 +146,7 @@ class Referee:
 
     def _loaders_to_doubt(self, tracker: CommitTracker | FleetTracker) -> set[str]:
         loaders = self._loads.disagree(tracker.plan, self._troubles_in(tracker), tracker.ready)
-        return set() if loaders <= self._log.state.rechecks.doubted else loaders
+        return loaders - self._log.state.rechecks.doubted  # Their steps are rechecked already.
 
     def _dispute_loads(self, tracker: CommitTracker | FleetTracker, loaders: set[str]) -> None:
         """A load that has failed ends by itself, and then meets the failure policy."""
@@ -304,10 +304,12 @@ class Referee:
             return False
         return True
 
-    def _troubles_in(self, tracker: Tracker) -> list[m.Trouble]:
+    def _troubles_in(self, tracker: Tracker | None) -> list[m.Trouble]:
+        """With no `tracker`, those of the last generation, which another leader may have led."""
+        generation = tracker.plan.generation if tracker else self._log.state.generation
         reported = (member.pong.trouble for member in self._membership.members.values())
-        troubles = filter(None, (*reported, tracker.trouble))
-        return [each for each in troubles if each.generation == tracker.plan.generation]
+        troubles = filter(None, (*reported, tracker.trouble if tracker else None))
+        return [each for each in troubles if each.generation == generation]
 
     def _not_finite_try(self, tracker: Tracker | None) -> Unproven | None:
         """The entry for a new step that was not finite. Its next try must not be either."""
@@ -321,7 +323,7 @@ class Referee:
         return None
 
     def _changed_rows(self, tracker: Tracker | None) -> Unproven | None:
-        troubles = self._troubles_in(tracker) if tracker else ()
+        troubles = self._troubles_in(tracker)
         return new_evidence.changed_rows(self._log.state, [each.failure.text for each in troubles])
 
     def _was_finite(self, tracker: Tracker, step: int) -> bool:
