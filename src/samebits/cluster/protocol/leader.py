@@ -28,7 +28,7 @@ from samebits.cluster.protocol.monitor import GenerationMonitor
 from samebits.cluster.protocol.placement import Fleet
 from samebits.cluster.protocol.plans import HALT, Orders, Peer
 from samebits.cluster.protocol.quarantine import FIRST_TERM
-from samebits.cluster.protocol.referee import Referee, has_differed
+from samebits.cluster.protocol.referee import Referee
 from samebits.cluster.protocol.search import Recheck
 from samebits.cluster.protocol.time_kept import RecentTimes
 from samebits.cluster.protocol.tracker import History, SaveCost
@@ -248,7 +248,7 @@ class Leader:
             return
         if self.result:
             self._ending.linger()
-        elif monitor and has_differed(monitor.tracker):  # A roll call could outlast this leader.
+        elif monitor and monitor.tracker.difference:  # A roll call could outlast this leader.
             self._review(monitor)
         elif all(membership.answered(name) or self._excused(name) for name in membership.members):
             if monitor:

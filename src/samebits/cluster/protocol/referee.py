@@ -361,13 +361,6 @@ class Referee:
             self.turns.heard.clear()
 
 
-def has_differed(tracker: Tracker) -> bool:
-    """Whether a redo has shown a difference, of which no host's report can tell any more."""
-    if isinstance(tracker, RecheckTracker):
-        return bool(tracker.stopped and tracker.ruling and tracker.ruling.entry.disputed)
-    return bool(tracker.difference)
-
-
 def _redo_by(plan: GenerationPlan, step: int, difference: str | None) -> Dispute:
     places = tuple((host.name, host.hostname) for host in plan.working_hosts)
     return Dispute(step, difference or "", places)
