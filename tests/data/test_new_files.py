@@ -338,3 +338,36 @@ def test_a_run_that_names_no_tokenizer_knows_its_files_mark(way):
     with pytest.raises(Refused, match=r"other.npy .*prepared with (another|different) tokenizer"):
         take("other.npy")
     take("same.npy")
+
+
+@pytest.fixture
+def marked_run():
+    tokenizers.byte_level(Path("own"))
+    Path("a.jsonl").write_text("\n".join(json.dumps({"text": f"Text {x} " * 9}) for x in range(9)))
+    samebits.prepare("a.jsonl", "train.npy", tokenizer="own")
+    path = config('files = "train.npy"')
+    samebits.train_reference(path, "run", until=1, overrides={"model.vocab": 512})
+
+
+@pytest.mark.slow
+def test_a_run_with_only_a_mark_evaluates_a_table_of_tokens(marked_run):
+    Path("ids.jsonl").write_text(json.dumps({"input_ids": list(range(300, 340))}))
+    assert samebits.evaluate("run", "ids.jsonl", field="input_ids", ranks=1).loss > 0
+
+
+@pytest.mark.slow
+def test_text_is_not_read_as_bytes_for_weights_with_another_mark(marked_run):
+    path = config('kind = "text", files = "a.jsonl"')
+    keys = {"model.vocab": 512, "model.weights": "run"}
+    with pytest.raises(Refused, match="by default text is read as bytes"):
+        samebits.train_reference(path, "next", until=1, overrides=keys)
+    samebits.train_reference(path, "next", until=1, overrides=keys | {"data.tokenizer": "own"})
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An export has no mark.")
+def test_an_export_knows_its_runs_mark(marked_run):
+    samebits.export("run", "out")
+    samebits.prepare("a.jsonl", "other.npy")
+    with pytest.raises(Refused, match="another tokenizer"):
+        samebits.evaluate("out", "other.npy", seq=8, ranks=1)

@@ -297,3 +297,44 @@ def test_a_kill_while_files_take_their_names_leaves_one_whole_output(lab, wire):
     with suppress(Killed):
         wire.run(lambda: prepare("b.txt", lab.url, overwrite=True), rule)
     assert lab.shown("") in (here("old"), here("new"))
+
+
+def test_a_cut_export_does_not_give_up_the_earlier_model_without_overwrite(lab, wire):
+    Path("tiny.toml").write_text(TINY)
+    samebits.train_reference("tiny.toml", "run")
+    samebits.export("run", lab.url, step=0)
+
+    def rule(number, url, send):
+        if "samebits.json" not in lab.files():
+            raise Killed
+        return send()
+
+    with pytest.raises(Killed):
+        wire.run(lambda: samebits.export("run", lab.url, overwrite=True), rule)
+    left = lab.files()
+    with pytest.raises(Refused, match="not empty"):
+        samebits.export("run", lab.url)
+    assert "model.safetensors" in left and lab.files() == left
+    samebits.export("run", lab.url, overwrite=True)
+
+
+def test_every_object_is_asked_to_be_encrypted_as_a_runs_would_be(lab, monkeypatch):
+    requests = needs.module("samebits.store.backends.s3_requests").Requests
+    signed, asked = requests.signed, {}
+    header = "x-amz-server-side-encryption"
+
+    def without_a_kms(own, method, key, query, body=b"", headers={}):  # noqa: B006
+        if "uploads" in query or (method == "PUT" and not query):
+            asked[key] = headers.get(header), headers.get(f"{header}-aws-kms-key-id")
+        kept = {x: headers[x] for x in headers if not x.startswith(header)}
+        return signed(own, method, key, query, body, kept)
+
+    monkeypatch.setattr(requests, "signed", without_a_kms)
+    monkeypatch.setenv("AWS_SERVER_SIDE_ENCRYPTION", "aws:kms")
+    monkeypatch.setenv("AWS_SSE_KMS_KEY_ID", "mine")
+    prepare("a.txt", lab.url), samebits.prepare("a.txt", f"{lab.url}/alone.npy")
+    assert asked.keys() > {"c.npy", "alone.npy"} and set(asked.values()) == {("aws:kms", "mine")}
+    monkeypatch.setenv("AWS_SERVER_SIDE_ENCRYPTION", "sse-c")
+    with pytest.raises(Refused, match="sse-c"):
+        samebits.prepare("a.txt", f"{lab.url}/plain.npy")
+    assert "plain.npy" not in lab.files()

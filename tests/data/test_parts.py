@@ -13,6 +13,7 @@ from samebits import Refused, Tokens
 from samebits.cli import main
 from samebits.data.formats import find_anywhere
 from samebits.data.new_files import require_sound_files
+from tests.data import tokenizers
 
 
 @pytest.fixture(autouse=True)
@@ -106,3 +107,66 @@ def test_the_printed_patterns_match_no_other_corpus(name):
     for key, suffix in ("files", "npy"), ("mask", "mask.npy"):
         found = find_anywhere(json.loads(re.search(f"{key} = (.*)", said)[1]))
         assert [x.name for x in found] == [f"{name}-0000{n}-of-00002.{suffix}" for n in (1, 2)]
+
+
+@pytest.mark.parametrize("noted", [True, False])
+def test_a_part_counts_in_any_folder_and_any_dataset_of_the_job(noted):
+    for number in 1, 2:
+        prepare(number, of=2, out=f"{number}/web.npy")
+    for path in () if noted else Path().glob("*/*.npy"):
+        np.save(path, np.load(path))
+    require_sound_files([opened("*/*.npy")])
+    require_sound_files([opened("1/*"), opened("2/*")])
+    require_sound_files([opened("1/*")], but=[opened("2/*")])
+    with pytest.raises(Refused, match="these are missing: 2"):
+        require_sound_files([opened("1/*")])
+
+
+def test_a_namesake_without_a_note_lends_no_part():
+    for name in "en/web-00001", "de/web-00001", "de/web-00002":
+        Path(name).parent.mkdir(exist_ok=True)
+        np.save(f"{name}-of-00002.npy", np.arange(99))
+    with pytest.raises(Refused, match=r"en/web.*these are missing: 2"):
+        require_sound_files([opened("*/*.npy")])
+
+
+def test_links_may_choose_some_parts():
+    prepare(1, 2, of=2)
+    Path("chosen.npy").symlink_to("web-00001-of-00002.npy")
+    require_sound_files([opened("chosen.npy")])
+
+
+@pytest.mark.slow
+def test_one_part_may_be_evaluated_by_itself():
+    Path("job.toml").write_text(
+        'model = {kind = "llama", dim = 16, layers = 1, heads = 2, ffn = 16, vocab = 256}\n'
+        'data = {kind = "zipf", seq = 4}\ntrain = {steps = 1, batch = 2}'
+    )
+    samebits.train_reference("job.toml", "run")
+    prepare(1, 2)
+    assert samebits.evaluate("run", "web-00002-of-00004.npy", ranks=1).loss > 0
+    with pytest.raises(Refused, match="these are missing: 3, 4"):
+        samebits.evaluate("run", "web*.npy", ranks=1)
+
+
+@pytest.mark.slow
+def test_parts_of_two_chat_templates_are_refused():
+    tokenizers.byte_level(Path("own"))
+    for number in 1, 2:
+        Path("own/chat_template.jinja").write_text(f"Template {number}")
+        prepare(number, of=2, tokenizer="own")
+    with pytest.raises(Refused, match="not parts of one whole"):
+        require_sound_files([Tokens("web*.npy", seq=4, vocab=512)])
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="A part can't be empty.")
+def test_a_set_can_be_completed_although_one_part_has_no_text():
+    write(3, lines=0)
+    prepare(1, 2, 3, 4)
+    require_sound_files([opened()])
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="A file with no note is known by its name.")
+def test_a_file_that_is_only_named_like_a_part_lacks_no_others():
+    samebits.prepare("3.jsonl", "web-00003-of-00100.npy")
+    require_sound_files([opened()])

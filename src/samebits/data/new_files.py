@@ -52,7 +52,8 @@ def require_sound_files(
     for whole in new:
         require_each_once(path for path in whole.paths if path not in had)
         if isinstance(whole, Tokens):
-            require_whole_sets(whole.arrays, whole.absent_parts, had)
+            every = (array for each in files for array in each.arrays)
+            require_whole_sets(whole.arrays, whole.absent_parts, had, every)
             _require_sound(whole)
             _require_stated_type(whole, files)
     if sources is not None:

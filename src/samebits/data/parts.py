@@ -4,6 +4,7 @@ import glob
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
@@ -71,19 +72,26 @@ def absent_parts(arrays: Sequence[ArrayFile]) -> dict[File, list[int]]:
     for (of, _), files in sets.items():
         path = next(iter(files.values()))
         numbers = [number for number in range(1, of + 1) if number not in files]
-        if numbers and (out := _undivided(path)):
-            if 0 in files or Part(0, of).named(out).exists():  # Another tool counts from 0.
-                continue
-            numbers = [number for number in numbers if not Part(number, of).named(out).exists()]
+        for home in {path, path.resolve() if isinstance(path, Path) else path}:
+            if numbers and (out := _undivided(home)):
+                if 0 in files or Part(0, of).named(out).exists():  # Another tool counts from 0.
+                    numbers = []
+                numbers = [x for x in numbers if not Part(x, of).named(out).exists()]
         if numbers:
             absent[path] = numbers
     return absent
 
 
 def require_whole_sets(
-    arrays: Sequence[ArrayFile], absent: dict[File, list[int]], spared: Collection[File]
+    arrays: Sequence[ArrayFile],
+    absent: dict[File, list[int]],
+    spared: Collection[File],
+    every: Iterable[ArrayFile],
 ) -> None:
-    """Refuses parts that would repeat or drop documents, unless a run has those files already."""
+    """Refuses parts that would repeat or drop documents, unless a run has those files already.
+
+    `every` file of the job counts, since a part may be held out or be another source.
+    """
     firsts: dict[File, tuple[File, tuple[int, str] | None]] = {}
     for array in arrays:
         path, part = array.extent.path, _part_in(array)
@@ -95,13 +103,30 @@ def require_whole_sets(
                 "files, with other options, or in another number of parts. Together they would "
                 "repeat or drop documents. Delete the outdated files, and prepare what then lacks."
             )
-    for path, numbers in absent.items():
-        if path not in spared:
+    had = _numbers_by_file(every) if absent else {}
+    for path, others in absent.items():
+        if path not in spared and (numbers := [x for x in others if x not in had[path]]):
             raise Refused(
                 f"{path} is one of several parts, and these are missing: "
                 f"{first_few(list(map(str, numbers)), 5)}. Wait for them, or run `samebits prepare "
-                "--part` for each. To use only some texts, prepare those without --part."
+                "--part` for each. To use only some texts, prepare those without --part, and under "
+                "a name that is not a part's."
             )
+
+
+def _numbers_by_file(arrays: Iterable[ArrayFile]) -> dict[File, set[int]]:
+    """For each part, the numbers of its corpus that are among the `arrays`, in any folder."""
+    sets: dict[tuple[int, str], dict[File, int]] = defaultdict(dict)
+    for array in arrays:
+        if part := _part_in(array):
+            path = array.extent.path
+            sets[part.of, part.whole or (_undivided(path) or path).name][path] = part.number
+    found: dict[File, set[int]] = {}
+    for files in sets.values():
+        numbers = set(files.values())
+        # If a number comes twice, these may be two corpora of one name.
+        found |= dict.fromkeys(files, numbers if len(numbers) == len(files) else set[int]())
+    return found
 
 
 def _part_in(array: ArrayFile) -> Part | None:

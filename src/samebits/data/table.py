@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 from msgspec.structs import asdict, replace
+from numpy.typing import NDArray
 
 from samebits.arithmetic.tree import Span
 from samebits.config import Table
@@ -28,9 +29,9 @@ from samebits.data.table_kinds import (
     typed_table,
 )
 from samebits.data.text import columns
-from samebits.data.text.documents import has_field
+from samebits.data.text.documents import Passage, has_field, passages
 from samebits.data.text.encoding import pieces
-from samebits.data.text.tokenizer import BYTES, RULES, TokenizerName, load_tokenizer
+from samebits.data.text.tokenizer import BYTES, RULES, Tokenizer, TokenizerName, load_tokenizer
 from samebits.data.tokens import InMemoryTokens, Tokens, Zipf, end_token
 from samebits.errors import Refused, SamebitsError
 from samebits.sources import Sources
@@ -381,6 +382,20 @@ def _pydoc(data: PydocTable, vocab: int) -> Dataset:
     return InMemoryTokens(tokens, "Python's documentation", seq=data.seq, vocab=vocab)
 
 
+def _is_stored_otherwise(
+    path: Path, tokenizer: Tokenizer, field: str, parts: Sequence[NDArray[Any]]
+) -> bool:
+    """Whether a replay would find other tokens in a table of them, since it reads fewer masks."""
+    first = next(passages([path], field), None) if path.is_file() else None
+    if not (isinstance(first, Passage) and first.given):
+        return False
+    try:
+        stored = [piece.tokens for piece in pieces([path], tokenizer, field, new=False)]
+    except Refused:
+        return True
+    return not (stored and np.array_equal(np.concatenate(stored), np.concatenate(parts)))
+
+
 def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset:
     paths = find(patterns)
     name = str(paths[0]) + (f" and {len(paths) - 1} more" if paths[1:] else "")
@@ -394,7 +409,7 @@ def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset
     tokenizer = load_tokenizer(*data.named(data.tokenizer))
     files = []
     for path in paths:
-        before = count
+        before, first = count, len(parts)
         for piece in pieces([path], tokenizer, data.field, apart=data.documents is True, new=new):
             if piece.chat:
                 raise Refused(
@@ -408,6 +423,8 @@ def _text(patterns: Patterns, data: TextTable, vocab: int, new: bool) -> Dataset
         if new and columns.has_json_type(path, data.field or "text"):
             # A run's record doesn't say whether its release decoded such values.
             raise Refused(f"{path} has its text in a column of JSON. Run samebits prepare on it.")
+        if new and data.field and _is_stored_otherwise(path, tokenizer, data.field, parts[first:]):
+            raise Refused(f"{path} has masks beside its tokens. Run samebits prepare on it.")
         files.append(Targets(path, 0, count - before, data.field or "text"))
     tokens, firsts = np.concatenate(parts), None
     has_starts = False

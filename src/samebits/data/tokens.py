@@ -82,9 +82,8 @@ class Tokens(Dataset):
         self.arrays = arrays = open_all(self.named, dtype)
         self.paths = [array.extent.path for array in arrays]
         _check_not_masks(arrays)
-        self.absent_parts = absent_parts(
-            arrays
-        )  # One that comes after this is not among the files.
+        # A part that comes after this is not among the files.
+        self.absent_parts = absent_parts(arrays)
         self._tokens = TokenStream(arrays, vocab, "token")
         self._files = [Targets(array.extent.path, 0, math.prod(array.shape)) for array in arrays]
         self._offsets = _offsets(self._files)

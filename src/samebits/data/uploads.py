@@ -34,7 +34,7 @@ _TURN = 5  # seconds that another writer's marker is waited for
 class _Marker(msgspec.Struct, frozen=True):
     """`names` are the files that its writer may leave, and `uploads` their ids by name.
 
-    They are whole once all of `last` are there.
+    They are whole once all of `last` are there. The first of those is the main file.
     """
 
     writer: int
@@ -224,7 +224,8 @@ def remains(output: Remote) -> set[Remote]:
 def _left(folder: Remote, marker: _Marker | None) -> set[Remote]:
     if marker is None or all((folder / name).afresh().exists() for name in marker.last):
         return set()
-    return {folder / name for name in marker.names}
+    # A main file that is there has a whole output beside it, which may be the earlier one.
+    return {folder / name for name in marker.names if name != marker.last[0]}
 
 
 def require_no_folder(path: Remote) -> None:

@@ -140,6 +140,8 @@ def evaluate(
             options: dict[str, Any] = {"seq": seq or trained.seq, "dtype": dtype, "mask": mask}
             options["documents"] = _documents(trained, paths, has_mask=mask is not None)
             dataset = datasets.Tokens(paths, vocab=trained.vocab, **options)
+            if len(paths) == 1:  # The score bears this part's name.
+                dataset.absent_parts.clear()
         else:
             dataset, name = datasets.as_dataset(data), "the given data"  # type: ignore[arg-type]
         if data is not None:

@@ -7,6 +7,7 @@ import pytest
 
 import samebits
 from samebits import Refused
+from samebits.data import from_record
 from samebits.data.new_files import require_sound_files
 from samebits.data.text.encoding import pieces
 from samebits.data.text.tokenizer import Bytes
@@ -156,3 +157,36 @@ def test_labels_of_later_documents_are_never_dropped(tmp_path, length):
 def test_a_table_is_not_taken_for_a_token_file(tmp_path):
     with pytest.raises(Refused, match=r"prepare on it, with the --field .* its tokens"):
         samebits.Tokens(saved(tmp_path, ".parquet", input_ids=IDS), seq=2, vocab=256)
+
+
+@pytest.mark.parametrize("suffix", [".jsonl", ".parquet"])
+def test_a_plain_mask_is_not_taken_for_that_of_a_field_that_begins_alike(tmp_path, suffix):
+    columns = {"input_ids": [[1, 2]], "completion_mask": [[0, 1]], "completion_input_ids": [[2]]}
+    assert prepared(saved(tmp_path, suffix, **columns)) == ([1, 2], [0, 1])
+
+
+@pytest.mark.parametrize("suffix", [".jsonl", ".parquet"])
+def test_a_field_that_only_has_the_name_of_a_mask_is_passed_over(tmp_path, suffix):
+    columns = {"input_ids": [[1, 2]], "topic_labels": [["law", "tax"]], "has_mask": [False]}
+    assert prepared(saved(tmp_path, suffix, **columns)) == ([1, 2], None)
+
+
+@pytest.mark.parametrize("kind", ["prefix", "dictionary", "another's mask"])
+def test_a_new_run_never_reads_text_otherwise_than_its_replay_would(tmp_path, kind):
+    ids, mask, field = [[1, 2, 3, 4, 0]], [[1, 1, 1, 1, 0]], "chosen_input_ids"
+    if kind == "dictionary":
+        arrow, path = needs.module("pyarrow"), tmp_path / "in.arrow"
+        coded = arrow.ListArray.from_arrays([0, 5], arrow.array(ids[0]).dictionary_encode())
+        table = arrow.table({field: coded, "attention_mask": mask})
+        needs.module("pyarrow.feather").write_feather(table, path)
+    elif kind == "prefix":
+        path = saved(tmp_path, ".jsonl", chosen_input_ids=ids, chosen_attention_mask=mask)
+    else:
+        path = saved(tmp_path, ".jsonl", chosen_input_ids=ids, input_ids=ids, attention_mask=mask)
+    keys = {"kind": "text", "files": str(path), "field": field, "seq": 2}
+    with pytest.raises(Refused, match="Run samebits prepare"):
+        samebits.data.from_table(keys, tmp_path, 256)
+    plain = saved(tmp_path, ".jsonl", input_ids=ids, attention_mask=mask)
+    keys |= {"files": str(plain), "field": "input_ids"}
+    new, stored = samebits.data.from_table(keys, tmp_path, 256), from_record(keys, 256)
+    assert new[0].seal() == stored[0].seal()

@@ -33,7 +33,7 @@ from samebits.data.outputs import destination, remains, whole_output
 from samebits.data.patterns import require_each_once
 from samebits.data.text.encoding import OtherKind, TokenPiece, joined, pieces
 from samebits.data.text.tokenizer import BYTES, Tokenizer, load_tokenizer, mark_of
-from samebits.errors import Refused
+from samebits.errors import Refused, unless_absent
 
 MAX_SEQ = 1 << 24
 _NAMED = 10  # of the bad lines that are skipped
@@ -109,7 +109,7 @@ def prepare(
     )
     if own:
         options = name, mark_of(encoder), field or "text", prompt_field, seq, pack
-        own = own._replace(whole=parts.hash_of_whole(every, encoder.vocab, *options))
+        own = own._replace(whole=parts.hash_of_whole(every, *_framing(encoder), *options))
     total = sum(map(length_of, paths))
     problems: list[str] = []
     documents = tokens = cut = reported = skipped = of_other_kind = 0
@@ -194,6 +194,14 @@ def prepare(
         on_progress(total, total)
     names = _public(main), _public(mask) if mask else None
     return Prepared(*names, encoder.vocab, documents, tokens, cut, skipped, tuple(problems))
+
+
+def _framing(tokenizer: Tokenizer) -> list[object]:
+    """What a tokenizer's mark leaves out: the tokens that it adds, and its chat templates."""
+    framing: list[object] = [tokenizer.vocab, tokenizer.start, tokenizer.end]
+    with unless_absent():
+        framing += sorted(tokenizer.chat_template().templates.items())
+    return framing
 
 
 def _public(file: File) -> Path | str:

@@ -49,8 +49,11 @@ def beside_tokens(names: tuple[str, ...], field: str, new: bool) -> dict[str, st
     prefixes = {own, *(name.removesuffix(_IDS) for name in names if name.endswith(_IDS))}
     roles = {}
     for name in names:
-        prefix = max(filter(name.startswith, prefixes), key=len, default=own)
-        role = name.removeprefix(own)
+        if name in _KNOWN:  # `completion_mask` is not of `completion_input_ids`.
+            prefix, role = "" if "" in prefixes else own, name
+        else:
+            prefix = max(filter(name.startswith, prefixes), key=len, default=own)
+            role = name.removeprefix(own)
         if name != field and prefix == own and (role in _KNOWN or _MASK.fullmatch(role)):
             roles[name] = role
     return roles
@@ -67,6 +70,14 @@ def _is_class(label: object) -> bool:
     return "\0" not in label and (label.isdigit() or not _NUMBERS.fullmatch(label))
 
 
+def _is_a_note(value: object) -> bool:
+    """A flag, a number or some words can't be a mask, whatever their field is called."""
+    if not isinstance(value, list):
+        return isinstance(value, int | float)
+    words = (each for each in value if isinstance(each, str) and not _NUMBERS.fullmatch(each))
+    return not value or any(each.lower() not in ("true", "false") for each in words)
+
+
 def tokens_in(record: Mapping[str, Any], field: str, where: str, new: bool) -> TokenList | None:
     """The record's tokens without any padding, if its `field` is a list of numbers."""
     value = record.get(field)
@@ -75,13 +86,14 @@ def tokens_in(record: Mapping[str, Any], field: str, where: str, new: bool) -> T
     tokens = _integers(record, field, where, len(value))
     lists = {}
     for name, role in beside_tokens(tuple(record), field, new).items():
-        if (other := record[name]) is None:
+        is_known = role in _KNOWN
+        if (other := record[name]) is None or (not is_known and _is_a_note(other)):
             continue
         if not isinstance(other, list):
             if role.endswith("labels") and _is_class(other):
                 continue
             raise _no_list(where, name, other)
-        if role in _UNREAD or role not in _KNOWN or role in lists:
+        if role in _UNREAD or not is_known or role in lists:
             raise Refused(
                 f"{where} has the field {name!r}, which samebits doesn't read. Give each document "
                 f"a row of its own, with labels that are {_IGNORED} where a token is no target, "

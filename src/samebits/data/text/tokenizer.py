@@ -115,7 +115,8 @@ def mark_of(tokenizer: Tokenizer) -> bytes | None:
         if set(ids) == {None} and all(id_of(f"<0x{byte:02X}>") == byte for byte in range(256)):
             return BYTES.encode()  # as `export` writes that tokenizer
         return blake3(msgspec.json.encode(ids)).hexdigest(4).encode()
-    return BYTES.encode() if isinstance(tokenizer, Bytes) else None
+    is_bytes = isinstance(tokenizer, Bytes) and not isinstance(tokenizer, NoTokenizer)
+    return BYTES.encode() if is_bytes else None
 
 
 def find_tokenizer(source: str | os.PathLike[str], revision: str | None = None) -> Path:

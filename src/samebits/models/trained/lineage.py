@@ -137,6 +137,12 @@ def _added_tokens(tokenizer: object) -> dict[str, int]:
 def require_no_other_tokens(sources: Sources, handed_on: Sources) -> None:
     """Refuses text that names no tokenizer, and so would be bytes, if the weights have another."""
     theirs = handed_on.tokenizer.get("source", BYTES)
+    has_only_a_mark = not handed_on.tokenizer and handed_on.token_mark not in (None, BYTES)
+    if has_only_a_mark and tokenizes(sources.data) and "tokenizer" not in sources.data:
+        raise Refused(
+            "The weights were trained on another tokenizer's files, and by default text is read as "
+            f'bytes. Set data.tokenizer to the one that made them, or "{BYTES}" if you mean that.'
+        )
     for table in (sources.data, *sources.held_out_tables.values()):
         if tokenizes(table) and "tokenizer" not in table and not is_byte_tokenizer(theirs):
             raise Refused(

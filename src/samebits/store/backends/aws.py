@@ -121,6 +121,25 @@ def settings_for(url: str, wait: float) -> Settings:
     )
 
 
+def encryption_headers() -> dict[str, str]:
+    """For a new object. obstore makes the same from these variables for a run's files."""
+    header, kind = "x-amz-server-side-encryption", os.environ.get("AWS_SERVER_SIDE_ENCRYPTION")
+    if not kind:
+        return {}
+    if kind not in ("AES256", "aws:kms", "aws:kms:dsse"):
+        raise Refused(
+            f"An output can't be written with AWS_SERVER_SIDE_ENCRYPTION={kind}. Use AES256 or "
+            "aws:kms, or write to a disk and upload from there."
+        )
+    headers = {header: kind}
+    if kind != "AES256":
+        if key := os.environ.get("AWS_SSE_KMS_KEY_ID"):
+            headers[f"{header}-aws-kms-key-id"] = key
+        if _given(name := "AWS_SSE_BUCKET_KEY_ENABLED"):
+            headers[f"{header}-bucket-key-enabled"] = str(_is_on(name)).lower()
+    return headers
+
+
 def require_address(name: str, endpoint: str) -> None:
     parts = urlsplit(endpoint)
     if parts.scheme not in ("http", "https") or not parts.netloc:

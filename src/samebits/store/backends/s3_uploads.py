@@ -11,6 +11,7 @@ from xml.etree.ElementTree import Element, SubElement, tostring
 
 from blake3 import blake3
 
+from samebits.store.backends.aws import encryption_headers
 from samebits.store.backends.failures import NOT_STORED, PAGE
 from samebits.store.backends.listings import bare_etag
 from samebits.store.backends.s3_requests import Failed, Requests
@@ -39,7 +40,7 @@ class Uploads:
     def put(self, name: str, data: bytes, over: str | None) -> bool:
         """Writes a small file. Returns whether it is there, and not another writer's."""
         digest = blake3(data).hexdigest()
-        headers = {_HASH: digest, **_condition(over)}
+        headers = {_HASH: digest, **_condition(over), **encryption_headers()}
         md5 = hashlib.md5(data, usedforsecurity=False).hexdigest()
         return self._write(
             name, lambda x: x.signed("PUT", x.key(name), {}, data, headers), digest, md5
@@ -47,7 +48,8 @@ class Uploads:
 
     def begin(self, name: str, digest: str) -> str | None:
         """The id of a new upload in parts, or None if the server says that it has no such thing."""
-        root, query, headers = "InitiateMultipartUploadResult", {"uploads": ""}, {_HASH: digest}
+        root, query = "InitiateMultipartUploadResult", {"uploads": ""}
+        headers = {_HASH: digest, **encryption_headers()}
         request = _unless(
             _NO_PARTS, lambda x: x.document(root, "POST", query, x.key(name), b"", headers)
         )
