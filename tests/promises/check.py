@@ -309,9 +309,8 @@ def resumes_use_the_last_sound_checkpoint(history):
                 kept = [checkpoint for checkpoint in kept if checkpoint[1] <= entry["step"]]
                 spares = {checkpoint for checkpoint in spares if checkpoint[1] <= entry["step"]}
                 if entry.get("adopted"):  # `restore` has brought back what the run had retired.
-                    back = [
-                        x for x in entry["adopted"]["checkpoints"] if x in voids.all_saves(history)
-                    ]
+                    adopted = entry["adopted"]["checkpoints"]
+                    back = [x for x in adopted if voids.may_come_back(history, x, entry)]
                     uncounted |= {identity(each) for each in back if each.get("interim")}
                     back = set(map(identity, back)) - spares
                     kept = sorted({*kept, *back}, key=lambda each: (each[1], not each[2], each[0]))

@@ -67,7 +67,7 @@ class Ledger:
                     wrong = [step for step in wrong if step <= entry["step"]]
                     if entry.get("adopted"):  # `restore` has brought back what was retired.
                         back = (x for x in entry["adopted"]["checkpoints"] if x not in saves)
-                        saves += [each for each in back if each in all_saves(history)]
+                        saves += [each for each in back if may_come_back(history, each, entry)]
             first = wrong[0] if wrong else None
             self.heads[entry["hash"]] = {"step": len(steps), "saves": [*saves], "wrong": first}
 
@@ -124,6 +124,17 @@ def all_saves(history):
         new = [each for each in adopted["checkpoints"] + adopted["needed"] if each not in saved]
         saved += [each for each in new if (each["step"], each["digest"]) in states]
     return saved
+
+
+def may_come_back(history, checkpoint, restore):
+    """Whether its state was saved before that entry, and not voided since for a wrong result."""
+    saved = set()
+    for entry in history.entries[: restore["index"]]:
+        if entry["type"] == "saved":
+            saved.add((entry["checkpoint"]["step"], entry["checkpoint"]["digest"]))
+        elif entry["type"] == "rewound" and entry.get("fault"):
+            saved = {each for each in saved if each[0] <= entry["step"]}
+    return (checkpoint["step"], checkpoint["digest"]) in saved
 
 
 def wrong_increments(history):

@@ -117,7 +117,8 @@ class Promises:
             case Retired(checkpoints):
                 require(not entry.damage or self.damaged >= set(checkpoints), "false damage")
                 self.kept = [c for c in self.kept if c not in checkpoints]
-                require(self.kept or entry.damage or not checkpoints, "no checkpoint remains")
+                starts_over = entry.damage and sum(not c.is_increment for c in checkpoints) <= 1
+                require(self.kept or starts_over or not checkpoints, "no checkpoint remains")
             case Readmitted(hostnames):
                 self.barred -= set(hostnames)
             case Rewound(kept):
