@@ -21,4 +21,4 @@ What can still be lost is a difference whose hosts and leader all vanish, with t
 
 The simulator strikes with five faults at ten moments of an inquiry, and runs 100 random schedules with inquiries of up to 4 s. Nothing is added to a step that has no difference.
 
-A recheck's difference still waits for the roll call. Logging it sooner was tried and undone: in one schedule of the search, three bad machines that erred alike then won the vote on a sound step. That change only moved the timing, so three such machines can still do that. If the leader is lost during the roll call, the steps stay unproven and are rechecked again, but the evidence against that jury is lost.
+A recheck's difference still waits for the roll call. Logging it sooner was tried and undone: in one schedule of the search, three bad machines that erred alike then won the vote on a sound step. That change only moved the timing, so three such machines can still do that. The schedule was the search's seed 20047, and `test_three_machines_that_err_alike_void_no_sound_step` expects that failure. If the leader is lost during the roll call, the steps stay unproven and are rechecked again, but the evidence against that jury is lost.

@@ -48,14 +48,18 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 
 - [Amending a setting restarted the whole fleet](amending_a_setting_restarts_the_whole_fleet.md)
 - [A scheduled backup deleted the checkpoint that was being restored](backup_deletes_what_is_being_restored.md)
+- [A backup followed a run that had started over](backup_follows_a_run_that_has_started_over.md)
 - [Three bad newcomers ended a working fleet](bad_newcomers_end_a_working_fleet.md)
 - [One host whose frames failed their checks restarted the fleet for ever](bad_sender_restarts_the_fleet_for_ever.md)
+- [A changed row was forgotten if the leader was lost just then](changed_rows_are_forgotten_with_their_leader.md)
 - [A clean stop was taken for a crash](clean_stop_is_taken_for_a_crash.md)
 - [A backup that was cut off was called damaged](cut_backup_is_called_damaged.md)
+- [A cut export gave up the earlier model](cut_export_gave_up_the_earlier_model.md)
 - [A follower that was cut off deposed a sound leader](cut_off_follower_deposes_a_sound_leader.md)
 - [A cut upload left no model, a wrong one, or files that the same line refused](cut_upload_left_no_model.md)
 - [Damage in an old chain was pinned on the sound full save after it](damage_is_pinned_on_a_later_full_save.md)
 - [Judging each parameter's noise had deep LoRA jobs compute half their steps twice](deep_jobs_compute_most_steps_twice.md)
+- [A link that dropped only large packets stopped lockstep](dropped_large_packets_stop_lockstep.md)
 - [eval ignored a Megatron index's documents, and asked tokens for a tokenizer](eval_ignored_megatrons_documents.md)
 - [A wrong total, or a leaf with two results, was forgotten with its leader](evidence_is_forgotten_with_its_leader.md)
 - [An export replaced another program's config.json](export_replaced_another_programs_config.md)
@@ -66,17 +70,23 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [After new shards and a new weight, the first config was refused](first_config_is_refused_after_new_shards_and_weights.md)
 - [A fleet's first shards ignored the hosts' capacities](first_shards_ignore_capacities.md)
 - [A fleet's host whose uploads failed never ended](fleet_host_whose_uploads_fail_never_ends.md)
+- [A fleet named no row for NaN in the data](fleet_names_no_row_for_nan_in_the_data.md)
 - [`fork` and `config` forgot the run's retention](fork_and_config_forget_the_retention.md)
 - [A fork lost amended settings, and went back to held-out data that had been replaced](fork_loses_amended_settings_and_held_out_data.md)
 - [A fork missed an amendment that began right after its step](fork_misses_the_amendment_at_its_step.md)
+- [A fork of earlier data took later held-out files](fork_of_earlier_data_takes_later_held_out_files.md)
 - [A fork with no config refused data that had moved](fork_refuses_data_that_has_moved.md)
+- [A fork took changed held-out files in silence](fork_takes_changed_held_out_files.md)
 - [A fork with no config kept an earlier release's flawed sums](fork_without_a_config_keeps_flawed_sums.md)
 - [A fork broke the backups of an earlier release's live job](fork_writes_a_newer_format_into_its_parent.md)
+- [A fork's config was refused after new shards and new weights](forks_config_is_refused_after_new_shards.md)
 - [A fleet that lacked room did without hosts that it needed](full_fleet_does_without_hosts_that_it_needs.md)
+- [A host that had loaded a chain to another digest went on to commit wrong steps](host_that_missed_a_digest_trains_on.md)
 - [A host that returned to a full fleet hung it](host_that_returns_to_a_full_fleet_hangs_it.md)
 - [A host that waited through a restore was refused](host_that_waits_through_a_restore_is_refused.md)
 - [A host's own reasons to end waited for other hosts](hosts_own_reasons_to_end_wait_for_a_leader.md)
 - [A fork forgot that its parent's machine had failed a self-test](idle_joiner_accuses_nobody.md)
+- [Restores that were paused, abandoned or mistyped](interrupted_restores_harm_the_run_or_a_later_restore.md)
 - [A rewind could not be undone if its steps' records were large](large_records_keep_a_rewind_from_being_undone.md)
 - [A late deletion took the checkpoint that had just been restored](late_deletion_takes_the_restored_checkpoint.md)
 - [A paused host's old finding voided sound steps again](late_finding_voids_sound_steps.md)
@@ -84,12 +94,14 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [A request for weights was never answered](late_refusal_of_weights_is_lost.md)
 - [With thousands of matrices, a fleet's leader drowned in reports](leader_drowns_in_reports_with_thousands_of_matrices.md)
 - [A leader that lost its links one by one kept the job on the smaller side](leader_loses_its_links_one_by_one.md)
+- [A leaf with two results was forgotten if the job ended during an outage](leaf_is_forgotten_in_an_outage.md)
 - [A leader with a notice dropped the full save of a kept step](leaving_leader_drops_a_kept_save.md)
 - [A pattern took a linked folder's files twice](linked_folder_was_read_twice.md)
 - [`log --tensorboard` kept rewound steps, and froze a live job's curves](log_spoils_a_tensorboard_folder.md)
 - [A leader with a lossy link left out its sound hosts](lossy_leader_blames_its_sound_hosts.md)
 - [A lossy link stopped lockstep, and nobody was left out](lossy_link_stops_lockstep.md)
 - [Masks of other names were ignored](masks_of_other_names_were_ignored.md)
+- [Masks were told by their names alone](masks_were_told_by_their_names_alone.md)
 - [One long row turned the next step's gradient to noise](one_long_row_turns_the_next_gradient_to_noise.md)
 - [One host of an older release kept an upgraded fleet out](one_old_host_keeps_an_upgraded_fleet_out.md)
 - [One parameter's gradient was noise after a drop](one_parameters_gradient_is_noise_after_a_drop.md)
@@ -97,6 +109,7 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [One rotten file ended a run that had only one chain](one_rotten_file_ends_a_young_run.md)
 - [Orderly changes restarted the whole fleet](orderly_changes_restart_the_whole_fleet.md)
 - [An output in a bucket deleted a folder, and earlier versions](output_deleted_a_folder_and_old_versions.md)
+- [Outputs lost their encryption](outputs_lost_their_encryption.md)
 - [A run trained on three parts of four, or on parts of two wholes](parts_were_not_known_as_a_set.md)
 - [Tracing one step ended the fleet's step for good](past_trace_keeps_a_fleet_in_lockstep.md)
 - [A pattern left out a table that was a folder](pattern_left_out_a_table_folder.md)
@@ -106,6 +119,8 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [A receipt left out the processors that had joined](receipt_omits_a_joiners_processor.md)
 - [Equal replacements that came one by one were all refused](replacements_that_come_one_by_one_are_all_refused.md)
 - [A replay with the hosts' config disputed a sound run](replay_disputes_a_run_whose_folder_has_grown.md)
+- [A replay disputed a stored job that was given other held-out data](replay_disputes_a_stored_jobs_held_out_data.md)
+- [A held-out bucket that was out of reach stopped a replay](replay_needs_the_held_out_bucket.md)
 - [A wrong held-out loss got the receipt `equal`](replay_passes_a_wrong_held_out_loss.md)
 - [Restore guessed the backup's history from the damaged run](restore_guesses_the_backups_history.md)
 - [The advice for a damaged backup made it unusable](restore_has_no_way_past_a_damaged_backup.md)
@@ -130,12 +145,19 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [A child's step 0 gave out its parent's unproven weights](step_0_gives_out_unproven_weights.md)
 - [Steps that came again after a restore were not compared](steps_after_a_restore_are_not_compared.md)
 - [A stop forgot that a spot check had differed](stop_forgets_an_unsettled_difference.md)
+- [A stored graph's fork claimed rules that its nodes lacked](stored_graphs_fork_claims_the_newest_rules.md)
+- [A run on text read masks that its replay didn't](text_run_read_masks_that_its_replay_did_not.md)
+- [A run's mark was misapplied to text and tables](token_mark_missed_text_and_tables.md)
+- [`train` was refused beside a fleet with `min_hosts`](train_is_refused_beside_a_fleet.md)
 - [`train` waited for ever with a fleet's printed config](train_waits_for_a_fleets_min_hosts.md)
 - [Two hosts of one machine counted as two readers](two_hosts_of_a_machine_agree_on_damage.md)
+- [Two lossy hosts of four had the sound leader left out](two_lossy_hosts_outvote_a_sound_leader.md)
 - [Restore called a run with an unreadable log another run](unreadable_log_is_called_another_run.md)
 - [A file that couldn't be read was taken for absent](unreadable_was_taken_for_absent.md)
+- [New hosts waited for an older release by a `min_hosts` that an amendment had lowered](upgrade_ignores_an_amended_min_hosts.md)
 - [A void deleted checkpoints that may have been sound](void_deletes_sound_checkpoints.md)
 - [The watchdog ended a fleet in a long forward pass](watchdog_ends_a_fleet_in_a_long_forward_pass.md)
+- [Whole sets of parts were refused](whole_sets_of_parts_were_refused.md)
 - [One wrong host at a resume had a sound chain called damaged](wrong_host_has_a_chain_called_damaged.md)
 
 ## Wrong results: spot checks, rechecks and verdicts

@@ -95,6 +95,16 @@ def test_nor_do_they_decide_against_two(authors):
     assert not (passes(world) or world.promises.faults)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A majority's error is believed.")
+def test_three_machines_that_err_alike_void_no_sound_step():
+    preempted_at(70, world := misreading([69], "x", "y", "z"), "a b")
+    evidence = Dispute(state_of(world).step + 1, "It differed.", (), doubted=("a", "b"))
+    RunLog(world.store).append(Redone(disputed=evidence))
+    start(world, "x y z")
+    world.run(8 * TIMEOUT, lambda: world.promises.faults)
+    assert all(fault.kept >= 70 for fault in world.promises.faults)
+
+
 def test_two_suspects_that_err_alike_prove_each_others_steps_as_sound_ones_would():
     preempted_at(70, world := misreading([69], "x", "y"), "x y")
     evidence = Dispute(state_of(world).step + 1, "It differed.", (), doubted=("x", "y"))
