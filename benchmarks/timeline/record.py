@@ -7,10 +7,14 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from benchmarks.network.target import TICKS, say, ticks_of
+from samebits.cluster.host.store_client import StoreClient
 from samebits.fleet import messages as m
+from samebits.fleet.host.acquire import Rebuilder
 from samebits.fleet.host.process import HostProcess
+from samebits.store import Store
 
 THREAD_SECONDS = 2.0  # between readings of the threads' CPU time
 
@@ -73,7 +77,30 @@ def _watch_threads() -> None:
         say("Threads", cpu={name: ticks / TICKS for name, ticks in used.items() if ticks})
 
 
+def _time(owner: type, method: str, describe: Callable[..., str]) -> None:
+    """Each call prints how long it took, once it has ended."""
+    real = getattr(owner, method)
+
+    def timed(self: object, *arguments: Any, **named: Any) -> object:
+        began = time.monotonic()
+        try:
+            return real(self, *arguments, **named)
+        finally:
+            say("Took", what=describe(*arguments), seconds=round(time.monotonic() - began, 3))
+
+    setattr(owner, method, timed)
+
+
+def _describe_request(request: object) -> str:
+    entry = getattr(request, "entry", None)
+    return " ".join(type(each).__name__ for each in (request, entry) if each)
+
+
 def install() -> None:
+    _time(StoreClient, "perform", _describe_request)
+    _time(Store, "retry", lambda kind, name, _: f"{kind} {name}")
+    _time(Rebuilder, "_base", lambda shard, *_: f"base {shard.number}")
+    _time(Rebuilder, "_go_forward", lambda state, *_: f"forward {state.shard.number}")
     begin, follow = HostProcess.__init__, HostProcess.follow
     recorders: dict[HostProcess, Recorder] = {}
 
