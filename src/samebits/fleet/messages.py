@@ -132,10 +132,14 @@ class Decided(Struct, frozen=True):
 
 
 class Save(Struct, frozen=True):
-    """A full save of a committed step. The owners of the `missing` shards are to write them."""
+    """A full save of a committed step. The owners of the `missing` shards are to write them.
+
+    While it `waits`, they begin no further file of it.
+    """
 
     step: int
     missing: tuple[int, ...]
+    waits: bool = False
 
 
 class Claim(Struct, frozen=True, array_like=True):

@@ -3,10 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from samebits.fleet.messages import Summed
+from samebits.fleet.messages import Save, Summed
+from samebits.fleet.table import saves
 from tests.fleet.host.owners import Fleet, OwnerHost
 from tests.fleet.host.test_owner import check_every_checkpoint
-from tests.fleet.host.test_owner_faults import HeldSaves, recorded
+from tests.fleet.host.test_owner_faults import HeldSaves, is_of_a_full_save, recorded
 
 pytestmark = pytest.mark.slow
 
@@ -39,5 +40,23 @@ def test_steps_go_on_beside_a_slow_save_only_while_owners_have_room(
             assert fleet.table.step == last and not fleet.table._steps.decided
         store.let_go()
         fleet.go_on()
+        fleet.finish_saves()
+        check_every_checkpoint(fleet)
+
+
+def test_owners_begin_no_file_of_a_save_that_waits(tmp_path, monkeypatch):
+    def around(method, name, call):
+        written.extend([name] * (method == "create" and is_of_a_full_save(name)))
+        return call()
+
+    written = []
+    with Fleet(recorded(), tmp_path, save_every=100) as fleet:
+        fleet.stop_at(2)
+        fleet.around = around
+        with monkeypatch.context() as patch:
+            patch.setattr(saves, "Save", lambda step, missing, _: Save(step, missing, True))
+            fleet.table.begin_save()
+            fleet.go_on()
+            assert not written
         fleet.finish_saves()
         check_every_checkpoint(fleet)

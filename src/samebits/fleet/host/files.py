@@ -67,7 +67,7 @@ class FileWriter:
     def write_state(
         self, state: State, generation: int, chain: Chain, is_wanted: Callable[[], bool]
     ) -> Files | None:
-        """Each file waits until this host has no shard to rebuild, and no increment to upload."""
+        """Each file waits for this host's rebuilds and increments, and for the leader's word."""
         shard, store = state.shard, self._store
         is_lasting = not shard.info.trainable and self._stores_frozen_once
         if is_lasting and chain.parts:
@@ -79,6 +79,7 @@ class FileWriter:
         for part, some in enumerate(cut(blocks)):
             self._workers.rebuilds.wait_until_idle()
             self._workers.increments.wait_until_idle()
+            self._workers.may_save.wait()
             if not is_wanted():
                 return None
             draft, place = Draft(some), (state.step, generation, shard.number, part)

@@ -106,6 +106,10 @@ class Owner:
         shared.digest_only = table.digest_only
         shared.is_suspect = any(x.is_suspect for x in roster.members if x.name == self._me)
         shared.unsaved = {save.step: frozenset(save.missing) for save in table.saves or ()}
+        if any(save.waits for save in table.saves or ()):
+            self._workers.may_save.clear()
+        else:
+            self._workers.may_save.set()
         shared.generation, shared.hosts = table.serial.generation, len(roster.members)
         if (reads := reads_at_once(max(shared.hosts, 1))) != self._reads_at_once:
             self._reads_at_once, self._store.read_slots = reads, threading.Semaphore(reads)

@@ -116,6 +116,7 @@ class Workers:
         self.increments = Pool("increments", max(threads, LEAST_STORE_THREADS))
         self.hand_overs = Pool("hand-overs", 1)  # so that one total at a time is being coded
         self.saves = Pool("saves", 1)
+        self.may_save = threading.Event()  # by the table
         self.totals = Pool("totals", 1)  # that are being saved
         self._is_closed = False
 
@@ -129,6 +130,7 @@ class Workers:
 
     def close(self) -> None:
         self._is_closed = True
+        self.may_save.set()
         for pool in vars(self).values():
             if isinstance(pool, Pool):
                 pool.close()

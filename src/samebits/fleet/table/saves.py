@@ -1,10 +1,16 @@
-"""The full saves under way. A shard's files count whichever of its owners wrote them."""
+"""The full saves under way. A shard's files count whichever of its owners wrote them.
+
+A save's uploads fill the store, and every other request then queues behind them. So all hosts'
+saves make way for what a step waits for. See journal/commits-beside-saves.md.
+"""
 
 from collections.abc import Iterable
 from typing import NamedTuple
 
 from samebits.fleet.messages import Save, Written
 from samebits.store.checkpoints.shards import Shard
+
+COMMIT_SECONDS = 5.0  # after the last update. A commit that takes longer may be waiting for a save.
 
 
 class WholeSave(NamedTuple):
@@ -23,6 +29,8 @@ class Saves:
         self._shards, self._generation = shards, generation
         self._digests: dict[int, str] = {}
         self._files: dict[int, dict[int, tuple[Shard, ...]]] = {}
+        self._commit_by: float | None = None
+        self._wait = False
 
     def __bool__(self) -> bool:
         return bool(self._digests)
@@ -40,11 +48,22 @@ class Saves:
         if are_of(self._generation, written.files):
             self._files.setdefault(written.step, {}).setdefault(written.shard, written.files)
 
+    def make_way(self, updating: int, done: int, rebuilding: int, now: float) -> None:
+        """Given how many owners are at each of those.
+
+        Saves wait once half are done, so that their open uploads have ended by the commit.
+        """
+        if done < max(updating, 1):
+            self._commit_by = None
+        elif updating or self._commit_by is None:
+            self._commit_by = now + COMMIT_SECONDS
+        self._wait = bool(rebuilding) or now < (self._commit_by or now)
+
     def wanted(self) -> tuple[Save, ...]:
-        return tuple(
-            Save(step, tuple(x for x in range(self._shards) if x not in self._files[step]))
-            for step in self._digests
-        )
+        return tuple(Save(step, self._missing(step), self._wait) for step in self._digests)
+
+    def _missing(self, step: int) -> tuple[int, ...]:
+        return tuple(x for x in range(self._shards) if x not in self._files[step])
 
     def whole(self) -> WholeSave | None:
         """The log takes them in the order of their steps."""
