@@ -69,7 +69,6 @@ def test_hosts_that_take_turns_at_being_late_all_stay():
     assert not world.dropped
 
 
-@pytest.mark.xfail(strict=True, reason="A debt isn't set against other hosts' earlier delays.")
 def test_so_they_do_if_a_store_that_stalls_at_random_picks_one_twice_in_a_row():
     waits, names = Waits("a", PATIENCE, WATCHDOG), set("abcd")
     host = SimpleNamespace(has_reported=True, moved_at=0, report=Report(1, Serial()))

@@ -10,6 +10,7 @@ from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import GenerationPlan, Orders
 from samebits.cluster.protocol.stragglers import NOISE, OUTLIER, Stragglers
 from samebits.cluster.protocol.tracker import History, Tracker
+from samebits.fleet.table.debts import IN_A_ROW
 from samebits.results.digest import finish
 from samebits.store.checkpoints.snapshot import SHARDS_A_JOB
 
@@ -39,7 +40,7 @@ class CommitTracker(Tracker):
         self.stragglers = Stragglers(plan)
         self._usual_part: m.Written | None = None  # of the oldest save: the median host's
         self._save_began = 0.0
-        self._write_seconds: dict[str, float] = {}  # of each host's last part of a save
+        self._write_seconds: dict[str, list[float]] = {}  # of each host's last parts of saves
         self._written: dict[int, dict[str, m.Written]] = {}
 
     @property
@@ -101,7 +102,8 @@ class CommitTracker(Tracker):
                 if self.ready:
                     self.time_kept.on_ready(now)
             case m.Written() if self.is_saving:
-                self._write_seconds[host] = report.seconds
+                earlier = self._write_seconds.get(host, [0.0] * IN_A_ROW)
+                self._write_seconds[host] = [*earlier[1:], report.seconds]
                 self._on_written(host, report, now)
             case m.WeightsArrived():
                 self.awaiting_weights.discard(host)
@@ -157,14 +159,14 @@ class CommitTracker(Tracker):
         waited = now - self._save_began
         return [name for name in self.workers if name not in parts and waited > OUTLIER * due[name]]
 
-    def wrote_slowly(self, host: str) -> bool:
-        """Whether its last part of a save took far longer a byte than most."""
+    def writes_slowly(self, host: str) -> bool:
+        """Whether each of its last few parts of saves took far longer a byte than most."""
         if host not in self._write_seconds:
             return False
-        usual = median_low(self._write_seconds.values())
+        usual = median_low(each[-1] for each in self._write_seconds.values())
         sizes = {name: self.activities.get(name, m.Activity()).part_bytes for name in self.workers}
         due = usual * max(sizes[host] / median_low(sizes.values()), 1.0)
-        return self._write_seconds[host] > OUTLIER * due + NOISE
+        return min(self._write_seconds[host]) > OUTLIER * due + NOISE
 
     def _oldest_save(self) -> dict[str, m.Written]:
         """Its parts by host, in the order in which they came."""

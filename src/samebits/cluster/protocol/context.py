@@ -32,6 +32,7 @@ from samebits.config import Settings
 from samebits.errors import Damaged, Refused, Unavailable
 from samebits.fleet.messages import Differed, Report, Table
 from samebits.fleet.shape import Shape
+from samebits.fleet.table.debts import IN_A_ROW
 from samebits.results.scripts import Script
 from samebits.spec import Spec
 from samebits.store.checkpoints.retention import is_owed_a_full_save
@@ -208,7 +209,7 @@ class Context:
         self.late = 4 * self.beat  # a silence that an agent's own sleep can't explain
         self.left_out_until = 0.0
         self.compares_writes_until = 0.0  # while this leader has its members time the store
-        self.renewal_seconds = 0.0  # that its last write of the lease took
+        self.renewals = deque([0.0] * IN_A_ROW, IN_A_ROW)  # the seconds of its last lease writes
         self.script = Script.READY if setup.me.has_feed else Script.ABSENT
         self.now = 0.0
         self.inbox: deque[Event] = deque()

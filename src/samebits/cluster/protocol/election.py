@@ -307,7 +307,8 @@ class Election:
         def written(lease: Lease) -> None:
             self._note(lease)
             if lease == mine:
-                self._written_at, context.renewal_seconds = began, context.clock - began
+                self._written_at = began
+                context.renewals.append(context.clock - began)
                 if not renewing:
                     self._lead(last.holder, taking_over)
             elif renewing:

@@ -1,5 +1,6 @@
 """Leaves out the hosts that hold up the job, in either kind of step."""
 
+import math
 from collections.abc import Callable, Mapping
 from statistics import median_low
 
@@ -34,6 +35,33 @@ def leave_out(
         if can_spare([*causes, name]):
             causes[name] = f"host {name} {reason}{policy.leave_out([name], f'it {reason}', cost)}"
     return causes
+
+
+class Outages:
+    """In an outage, the store fails the leader, and no member is known to reach it."""
+
+    def __init__(self, context: Context, membership: Membership) -> None:
+        self._context, self._membership = context, membership
+        self._began: float | None = None
+        self._felt_until = -math.inf
+
+    def felt_until(self, catching_up: float = 0.0) -> float:
+        """Call it at each look. Until that time, no wait says anything of a host.
+
+        An upload that an outage has swallowed hangs for two time-outs, and hosts may then need so
+        many seconds for `catching_up`. Members take a moment to try the store when only the leader
+        lacks it, so a short outage excuses little.
+        """
+        context, now = self._context, self._context.now
+        pongs = (member.pong for member in self._membership.members.values())
+        if not context.lacks_store or any(pong.reaches_store for pong in pongs):
+            self._began = None
+            return self._felt_until
+        if self._began is None:
+            self._began = now
+        aftermath = min(2 * (now - self._began), 2 * context.timeout + catching_up)
+        self._felt_until = max(self._felt_until, now + aftermath + context.beat)
+        return self._felt_until
 
 
 class LossyLinks:

@@ -5,7 +5,7 @@ from samebits.cluster.protocol.chain_tracker import ChainTracker
 from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
-from samebits.cluster.protocol.holdups import LOSSY, LossyLinks, leave_out
+from samebits.cluster.protocol.holdups import LOSSY, LossyLinks, Outages, leave_out
 from samebits.cluster.protocol.membership import Membership, some
 from samebits.cluster.protocol.overdue import Overdue
 from samebits.cluster.protocol.plans import HALT, Orders
@@ -16,7 +16,7 @@ from samebits.cluster.protocol.stalls import FLAPPING
 from samebits.cluster.protocol.stop_timing import ChainStopTiming, StopTiming
 from samebits.cluster.protocol.watchdog import Watchdog
 from samebits.errors import Unavailable
-from samebits.fleet.table.debts import WORTH_A_LOSS, Debts
+from samebits.fleet.table.debts import WORTH_A_LOSS, StoreDebts
 from samebits.layout.layout import NO_SEAT
 from samebits.results.scripts import Script
 from samebits.store.log.entries import RunState
@@ -54,7 +54,8 @@ class GenerationMonitor:
         self._troubled_at: float | None = None
         self.overdue = Overdue(context, membership, tracker)
         self._watchdog = Watchdog(context, membership, tracker, self.overdue)
-        self._uploaders = Debts()
+        self._uploaders = StoreDebts()
+        self._outages = Outages(context, membership)
         self._links = LossyLinks(context, tracker, membership.link_debts)
         self._slow_path = SlowPath(context, membership)
         self._out_of_touch: list[str] = []
@@ -300,13 +301,12 @@ class GenerationMonitor:
         tracker, now = self.tracker, self._context.now
         is_held_up = any(activity.held_up for activity in tracker.activities.values())
         late = tracker.late_writers(now) if is_held_up else []
-        pongs = (member.pong for member in self._membership.members.values())
-        is_outage = self._context.lacks_store and not any(pong.reaches_store for pong in pongs)
-        if is_held_up and not is_outage and tracker.wrote_slowly(self._context.name):
+        if is_held_up and tracker.writes_slowly(self._context.name):
             late.append(self._context.name)
+        self._uploaders.excused_until = self._outages.felt_until()
         self._uploaders.charge(late, now)
         # One lost request costs a time-out, and says nothing of its host.
-        slow = self._uploaders.over(WORTH_A_LOSS + self._context.timeout)
+        slow = self._uploaders.beyond_chance(WORTH_A_LOSS + self._context.timeout, tracker.workers)
         return self._leave_out(slow, "held up the job with slow uploads")
 
     def _leave_out(self, names: list[str], reason: str, cost: float = 0.0) -> bool:

@@ -18,14 +18,17 @@ class SlowPath:
         self._debts = Debts()
 
     def should_step_down(self, is_held_up: bool) -> bool:
-        """`is_held_up` says whether hosts are waiting for this leader's commit now."""
-        context = self._context
-        is_slow = is_held_up and context.renewal_seconds > 2 * context.beat
+        """`is_held_up` says whether hosts are waiting for this leader's commit now.
+
+        The wait counts from the first slow renewal, but an outage or a stall slows only one or two.
+        """
+        context, last = self._context, self._context.renewals[-1]
+        is_slow = is_held_up and last > 2 * context.beat
         if is_slow:
             context.compares_writes_until = context.now + context.timeout
-            is_slow = context.renewal_seconds > WRITES_A_RENEWAL * self._usual_write()
+            is_slow = last > WRITES_A_RENEWAL * self._usual_write()
         self._debts.charge([context.name] if is_slow else [], context.now)
-        return bool(self._debts.over(context.timeout))
+        return bool(self._debts.over(context.timeout)) and min(context.renewals) > 2 * context.beat
 
     def _usual_write(self) -> float:
         """The seconds that it takes the hosts which could lead instead."""

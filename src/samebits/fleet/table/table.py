@@ -292,6 +292,10 @@ class FleetTable:
         """The hosts that hold up the job, and why. The caller knows which it can spare."""
         return self._to_drop
 
+    def excuse_waits_until(self, time: float) -> None:
+        """For an outage of the store."""
+        self._waits.excuse_until(time)
+
     def _next_serial(self) -> m.Serial:
         self._serial = self._serial._replace(number=self._serial.number + 1)
         return self._serial

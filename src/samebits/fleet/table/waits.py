@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping
 from statistics import median_low
 
-from samebits.fleet.table.debts import LONGEST_LOOK, WORTH_A_LOSS, Debts, are_few
+from samebits.fleet.table.debts import LONGEST_LOOK, WORTH_A_LOSS, StoreDebts, are_few
 from samebits.fleet.table.hosts import HostView
 from samebits.fleet.table.leaves import TryLeaves
 from samebits.fleet.table.paces import NOISE_SECONDS
@@ -54,7 +54,7 @@ class Waits:
     def __init__(self, leader: str, patience: float, watchdog: float) -> None:
         self._leader, self._patience, self._watchdog = leader, patience, watchdog
         self._limit = max(patience, WORTH_A_LOSS)
-        self._debts = Debts()
+        self._debts = StoreDebts()
         self._seen_at = 0.0
         self._stalled_at: float | None = None
         self._owes_since: dict[str, float] = {}
@@ -66,7 +66,10 @@ class Waits:
         self._last_rebuilders, self._rebuilders = self._rebuilders, set()
         self._acquiring, self._summing, self._linking, self._updating = (_Wait() for _ in range(4))
         self._named: set[str] = set()  # in this step
-        self._debts.of = {name: min(x, self._limit) for name, x in self._debts.of.items()}
+        self._debts.cap(self._limit)
+
+    def excuse_until(self, time: float) -> None:
+        self._debts.excused_until = time
 
     def to_drop(
         self,
@@ -84,8 +87,9 @@ class Waits:
         still = self._stillness(hosts, work.owing, now)
         late, awaited = self._late(hosts, loads, work, leaves, still, now, factor)
         self._debts.charge(late, now, awaited)
-        self._debts.of = {name: x for name, x in self._debts.of.items() if name in hosts}
-        slow = {name: late[name] for name in self._debts.over(factor * self._limit) if name in late}
+        self._debts.keep_only(hosts)
+        debtors = self._debts.beyond_chance(factor * self._limit, hosts)
+        slow = {name: late[name] for name in debtors if name in late}
         self._named.update(slow)
         is_own = are_few(len(still), len(hosts) - len(still))
         longest = self._watchdog * (1 if is_own else STORE_WATCHDOGS)

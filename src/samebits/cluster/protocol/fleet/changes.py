@@ -13,7 +13,7 @@ from samebits.cluster.protocol.context import USABLE_NOTICE, Context
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.fleet.members import OPEN_STEPS, Change, FleetMembers, Stay
 from samebits.cluster.protocol.fleet.tracker import FleetTracker
-from samebits.cluster.protocol.holdups import leave_out
+from samebits.cluster.protocol.holdups import Outages, leave_out
 from samebits.cluster.protocol.membership import Member, Membership
 from samebits.cluster.protocol.placement import has_judges
 from samebits.cluster.protocol.plans import Peer
@@ -51,7 +51,7 @@ class Changes:
         self._unfit: set[str] = set()  # members that were passed over, for a doubt or their memory
         self._leavers: set[str] = set()  # at work. To be killed is no fault of their machines'.
         self._troubled_at = 0.0
-        self._store_back_at = -math.inf
+        self._outages = Outages(context, membership)
         self._stepped_at = tracker.stepped_at
 
     @property
@@ -159,10 +159,9 @@ class Changes:
             membership.stalls.on_step(tracker.stepped_at - self._stepped_at)
             self._stepped_at = tracker.stepped_at
         flapping = membership.stalls.flapping(membership.members, tracker.workers)
-        pongs = (member.pong for member in self._membership.members.values())
-        if context.lacks_store and not any(pong.reaches_store for pong in pongs):
-            self._store_back_at = context.now
-        if context.now < self._store_back_at + context.timeout + tracker.longest_step:
+        felt_until = self._outages.felt_until(catching_up=tracker.longest_step)
+        tracker.table.excuse_waits_until(felt_until)
+        if context.now < felt_until:
             return []  # Every owner stands still in an outage, and must then catch up.
         laggards = tracker.laggards() | dict.fromkeys(flapping, FLAPPING)
         working = self._members.working
