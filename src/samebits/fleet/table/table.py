@@ -183,6 +183,7 @@ class FleetTable:
         self._place_shards()
         if self.lacks_room:
             self._whole, self._to_drop = None, {}
+            self._saves.make_way(0, 0, 0, now)
             self._publish(self.until)
             return
         self._note_leaves(now)
@@ -203,8 +204,10 @@ class FleetTable:
         self._leaves.give_out(self._hosts.values(), last, now)
         self._leaves.give_spares(self._hosts.values(), last, now)
         self._wanted_step = self._leaves.wanted_step(self._hosts.values(), last, now)
-        work = self._status.work_by_host(self._saves.wanted())
+        work = self._status.work_by_host(save for save in self._saves.wanted() if not save.waits)
         self.owing = work.owing
+        if not self._lacks_a_base():  # Or else the step waits for the save.
+            self._saves.make_way(len(work.updating), len(work.done), len(work.rebuilding), now)
         loads = {name: load.work for name, load in self._owners.loads().items()}
         here, following = self._hosts.keys(), self._steps.next
         self._paces.note(work.updating & here, work.done & here, loads, now)
