@@ -11,6 +11,7 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
+from contextlib import nullcontext
 from functools import partial
 
 import numpy as np
@@ -52,7 +53,7 @@ class Bench:
         self.workers = Workers(Loop(), threads, print, OwnerGiver(0.01).enter)
         self.workers.matrices.limit = int(os.environ.get("LANES", 1 + threads // 2))
         self.updater = Updater(self.workers, self.memory)
-        self.writer = FileWriter(self.job, self.store, self.workers)
+        self.writer = FileWriter(self.job, self.store, self.workers, nullcontext)
         self.shards = sorted(shards_of(self.spec), key=lambda each: -each.size)
         self.values = sum(each.size for each in self.shards)
         self.times = defaultdict(list)
@@ -112,8 +113,7 @@ class Bench:
             )
 
         def apply(rows, buffers):
-            weight_coding.apply(rows, b"".join(buffers))
-            return rows.hash()
+            return weight_coding.apply(rows, b"".join(buffers))
 
         def updates(row, work):
             return self.updater.submit(spec, row[0].shard, work, UPDATE)

@@ -4,7 +4,9 @@
 // stream has that largest one, and then those that were too far below. The `rest` of a group is a
 // byte of sign and mantissa for each value, and then float32's low halves. `codes` holds whole groups.
 #pragma once
-#include "differences.h"
+#include <Python.h>
+#include <stdint.h>
+#include <string.h>
 
 enum { FLOAT_GROUP = 256, HALF_GROUP = FLOAT_GROUP / 2, TOO_FAR = 15 };
 
@@ -114,6 +116,12 @@ static long coded_floats(const Py_buffer *values, int width, const Py_buffer *co
     return codes->len == float_groups(values->len / width) * HALF_GROUP ? values->len / width : -1;
 }
 
+static PyObject *finish_exponents(Py_buffer *views, int count, long used) {
+    while (count--) PyBuffer_Release(&views[count]);
+    if (used >= 0) return PyLong_FromLong(used);
+    return PyErr_Format(PyExc_ValueError, "the codes and escapes don't fit these words");
+}
+
 static PyObject *exponents_split(PyObject *module, PyObject *args) {
     Py_buffer v[3];
     int width;
@@ -123,7 +131,7 @@ static PyObject *exponents_split(PyObject *module, PyObject *args) {
     if (count >= 0 && v[2].len >= count + float_groups(count))
         used = split_exponents(v[0].buf, count, width, v[1].buf, v[2].buf);
     PyEval_RestoreThread(state);
-    return finish_differences(v, 3, used);
+    return finish_exponents(v, 3, used);
 }
 
 static PyObject *exponents_join(PyObject *module, PyObject *args) {
@@ -135,5 +143,5 @@ static PyObject *exponents_join(PyObject *module, PyObject *args) {
     if (count >= 0 && v[1].len == count * (width - 1))
         used = join_exponents(v[0].buf, count, width, v[1].buf, v[2].buf, v[3].buf, v[3].len);
     PyEval_RestoreThread(state);
-    return finish_differences(v, 4, used);
+    return finish_exponents(v, 4, used);
 }

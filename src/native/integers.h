@@ -79,6 +79,10 @@ INLINE void add_by_mask(Words *x, uint64_t mask, uint32_t amount) {
     UNROLLED(i, MASK_VECTORS) x[i] = add_where(x[i], mask >> i * LANES, amount);
 }
 
+INLINE void add_to_sums(Row sums, long i, Words x) {
+    store(sums, i, (Floats)((Words)load(sums, i) + x));
+}
+
 // So many that the rest of a value is under 2 on average, which bounds a group's size.
 INLINE int low_bits_for(float total) {
     const uint64_t mean = total * (2.0f / CODED_GROUP);
@@ -97,6 +101,22 @@ INLINE int low_bits_for(float total) {
         }                                                                                          \
     put_bits(&writer, 0, 0);                                                                       \
     writer.at + ceil_div(writer.count, 8);                                                         \
+})
+
+// Reads the unary part, and runs `count_up` for the values of part `i` that have `reached` each
+// level. Its value is the end of what it used, or NULL past `end` or past the `most` levels.
+#define GET_LEVELS(at, end, most, count_up) ({                                                     \
+    uint64_t reached[MASKS] = {-1, -1, -1, -1}, used = 0, any = 1;                                 \
+    for (long left = most; any && left && used <= 8 * (end - at); left--) {                        \
+        UNROLLED(i, MASKS) {                                                                       \
+            const uint64_t bits = bits_at(at, used);                                               \
+            used += __builtin_popcountll(reached[i]);                                              \
+            reached[i] = move_bits(bits, reached[i], 1);                                           \
+            count_up;                                                                              \
+        }                                                                                          \
+        any = reached[0] | reached[1] | reached[2] | reached[3];                                   \
+    }                                                                                              \
+    any || used > 8 * (end - at) ? NULL : at + ceil_div(used, 8);                                  \
 })
 
 #if defined(AVX512)
@@ -128,8 +148,32 @@ INLINE char *encode_small_group(char *at, Row values) {
     return PUT_LEVELS(
         at, _mm512_cmpge_epu8_mask(x[i], _mm512_set1_epi8(min((level + 1) << low, 255))));
 }
+
+INLINE void add_to_bytes(__m512i *x, uint64_t mask, int amount) {
+    *x = _mm512_mask_add_epi8(*x, mask, *x, _mm512_set1_epi8(amount));
+}
+
+// The same for `add_group`, from after a group's first byte.
+INLINE const char *add_small_group(Row sums, int low, const char *at, const char *end) {
+    if (low > 4) return NULL;
+    const __m512i zero = _mm512_setzero_si512();
+    __m512i x[MASKS] = {0};
+    for (int bit = 0; bit < low; bit++, at += PLANE_BYTES)
+        UNROLLED(i, MASKS) add_to_bytes(x + i, word_at(at + 8 * i), 1 << bit);
+    at = GET_LEVELS(at, end, 256 >> low, add_to_bytes(x + i, reached[i], 1 << low));
+    if (at) UNROLLED(i, MASKS) {
+        const __m512i size = _mm512_avg_epu8(x[i], zero);
+        const __mmask64 negative = _mm512_test_epi8_mask(x[i], _mm512_set1_epi8(1));
+        const union { __m512i all; __m128i part[4]; } bytes = {
+            _mm512_mask_sub_epi8(size, negative, zero, size)};
+        UNROLLED(j, 4)
+            add_to_sums(sums, 64 * i + LANES * j, (Words)_mm512_cvtepi8_epi32(bytes.part[j]));
+    }
+    return at;
+}
 #else
 #define encode_small_group(at, values) NULL
+#define add_small_group(sums, low, at, end) NULL
 #endif
 
 // Returns the end of what it wrote.
@@ -163,30 +207,20 @@ INLINE const char *add_group(Row sums, const char *at, const char *end) {
     const int low = (uint8_t)*at++;
     if (low == ALL_ZERO) return at <= end ? at : NULL;
     if (low > 31 || low * PLANE_BYTES > end - at) return NULL;
-    Words x[GROUP_VECTORS] = {0};
     UNROLLED(i, CODED_GROUP / 16) prefetch(sums.at + 2048 + 64 * i);
+    const char *const next = add_small_group(sums, low, at, end);
+    if (next) return next;
+    Words x[GROUP_VECTORS] = {0};
     for (int bit = 0; bit < low; bit++, at += PLANE_BYTES)
         UNROLLED(i, MASKS) add_by_mask(x + i * MASK_VECTORS, word_at(at + 8 * i), 1u << bit);
-    uint64_t reached[MASKS] = {-1, -1, -1, -1}, used = 0;
-    while (reached[0] | reached[1] | reached[2] | reached[3]) {
-        UNROLLED(i, MASKS) {
-            const uint64_t bits = bits_at(at, used);
-            used += __builtin_popcountll(reached[i]);
-            reached[i] = move_bits(bits, reached[i], 1);
-            add_by_mask(x + i * MASK_VECTORS, reached[i], 1u << low);
-        }
-        if (used > 8 * (end - at)) return NULL;
-    }
-    UNROLLED(i, GROUP_VECTORS) {
-        const Words sum = (Words)load(sums, i * LANES) + (x[i] >> 1 ^ -(x[i] & 1));
-        store(sums, i * LANES, (Floats)sum);
-    }
-    return at + ceil_div(used, 8);
+    at = GET_LEVELS(at, end, -1, add_by_mask(x + i * MASK_VECTORS, reached[i], 1u << low));
+    if (at) UNROLLED(i, GROUP_VECTORS) add_to_sums(sums, i * LANES, x[i] >> 1 ^ -(x[i] & 1));
+    return at;
 }
 
 // Runs `body` on each `group` of array 0. Whole ones get a copy of it, for a constant size.
 #define CODED_GROUPS(body)                                                                         \
-    for (long first = 0, count = job->array->size[0]; at && first < count; first += CODED_GROUP) { \
+    for (long first = 0, count = BYTES(0) / 4; at && first < count; first += CODED_GROUP) {        \
         Row group = {job->array->at + 4 * first, CODED_GROUP, 0};                                  \
         if (first + CODED_GROUP <= count) body;                                                    \
         else group.size = count - first, body;                                                     \
@@ -194,14 +228,34 @@ INLINE const char *add_group(Row sums, const char *at, const char *end) {
 
 // Codes array 0 into array 1, which has the room that job.h asks for. Returns the bytes written.
 static int encode_integers(const Job *job) {
+    if (BYTES(1) < CODE_BYTES * (BYTES(0) / 4 + CODED_GROUP) + CODE_SLACK) return -1;
     char *at = job->array[1].at;
     CODED_GROUPS(at = encode_group(at, group))
     return at - job->array[1].at;
 }
 
-// Adds to array 0 what array 1 begins with. Returns the bytes used, or -1 if there are too few.
+// Adds to array 0 what array 1 begins with. Returns the bytes used.
 static int add_integers(const Job *job) {
-    const char *at = job->array[1].at, *end = at + job->array[1].size[0] - CODE_SLACK;
+    if (BYTES(1) < CODE_SLACK) return -1;
+    const char *at = job->array[1].at, *end = at + BYTES(1) - CODE_SLACK;
     CODED_GROUPS(at = add_group(group, at, end))
     return at ? at - job->array[1].at : -1;
+}
+
+// Array 2 gets the dot product of each row of array 0 with array 1, modulo 2^32.
+static int weigh_rows(const Job *job) {
+    const long rows = BYTES(2) / 4, width = BYTES(1) / 4;
+    if (BYTES(0) != 4 * rows * width) return -1;
+    for (long r = 0; r < rows; r++) {
+        const Row row = {job->array->at + 4 * width * r, width}, by = {job->array[1].at, width};
+        Words sums = {0};
+        VECTORS(i, width) {
+            prefetch(row.at + 4 * i + 4096);
+            sums += (Words)load(row, i) * (Words)load(by, i);
+        }
+        uint32_t sum = 0;
+        UNROLLED(i, LANES) sum += sums[i];
+        memcpy(job->array[2].at + 4 * r, &sum, 4);
+    }
+    return 0;
 }

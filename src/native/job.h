@@ -64,9 +64,17 @@ typedef struct {
 #define X(name, ...) KERNEL_##name,
 enum { KERNELS(X) KERNEL_COUNT };
 #undef X
-// Two loops that aren't kernels, since their bytes are no part of a result. A code needs room for
-// CODE_BYTES a value, with 256 values more, and for CODE_SLACK.
-enum { ENCODE_INTEGERS = KERNEL_COUNT, ADD_INTEGERS, LOOP_COUNT };
+// X(name, its buffers for PyArg_ParseTuple). These loops aren't kernels, since what they give is no
+// part of a result. Their arrays are plain bytes, and they return -1 if those don't fit each other.
+#define CODERS(X)                                                                                  \
+    X(encode_integers, "y*w*") X(add_integers, "w*y*") X(weigh_rows, "y*y*w*")                     \
+    X(pack_differences, "y*y*w*w*w*") X(add_differences, "y*w*y*y*y*")
+#define BYTES(index) (job->array[index].size[0])
+
+#define X(name, ...) LOOP_##name,
+enum { LAST_KERNEL = KERNEL_COUNT - 1, CODERS(X) LOOP_COUNT };
+#undef X
+// A code of integers needs room for CODE_BYTES a value, with 256 values more, and for CODE_SLACK.
 enum { CODE_BYTES = 5, CODE_SLACK = 48 };
 
 enum { RELU, SILU, GELU, GELU_TANH, SIGMOID, TANH, EXP, ACTIVATION_COUNT };

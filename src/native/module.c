@@ -1,6 +1,5 @@
 // The Python module: binding a kernel to its arrays, the choice of instruction set, and waiting.
 #include "check.h"
-#include "differences.h"
 #include "exponents.h"
 #include "lost_pages.h"
 #include "processor.h"
@@ -197,29 +196,26 @@ static PyObject *bind_kernel(PyObject *module, PyObject *args) {
     return result;
 }
 
-// Runs a loop of integers.h on (values, bytes), and returns its count of bytes.
+// Runs one of job.h's CODERS, and returns its count.
 static PyObject *run_coder(PyObject *args, const char *format, int loop) {
-    Py_buffer values, bytes;
-    if (!PyArg_ParseTuple(args, format, &values, &bytes)) return NULL;
-    Array arrays[] = {{values.buf, .size = {values.len / 4}}, {bytes.buf, .size = {bytes.len}}};
-    const long room = loop == ENCODE_INTEGERS ? CODE_BYTES * (values.len / 4 + 256) : 0;
-    int count = -1;
+    Py_buffer v[5];
+    Array arrays[5] = {0};
+    if (!PyArg_ParseTuple(args, format, v, v + 1, v + 2, v + 3, v + 4)) return NULL;
+    const Job job = {.arrays = strlen(format) / 2, .array = arrays};
+    for (int i = 0; i < job.arrays; i++) arrays[i] = (Array){v[i].buf, .size = {v[i].len}};
     PyThreadState *state = PyEval_SaveThread();
-    if (values.len < 1 << 30 && bytes.len >= room + CODE_SLACK)
-        count = loops()[loop](&(Job){.arrays = 2, .array = arrays});
+    const int count = v[0].len < 1 << 30 ? loops()[loop](&job) : -1;
     PyEval_RestoreThread(state);
-    PyBuffer_Release(&values);
-    PyBuffer_Release(&bytes);
-    return count < 0 ? REFUSE("the bytes don't fit these integers") : PyLong_FromLong(count);
+    for (int i = 0; i < job.arrays; i++) PyBuffer_Release(v + i);
+    return count < 0 ? REFUSE("the bytes don't fit these values") : PyLong_FromLong(count);
 }
 
-static PyObject *integers_encode(PyObject *module, PyObject *args) {
-    return run_coder(args, "y*w*", ENCODE_INTEGERS);
-}
-
-static PyObject *integers_add(PyObject *module, PyObject *args) {
-    return run_coder(args, "w*y*", ADD_INTEGERS);
-}
+#undef X
+#define X(name, format)                                                                            \
+    static PyObject *name(PyObject *module, PyObject *args) {                                      \
+        return run_coder(args, format, LOOP_##name);                                               \
+    }
+CODERS(X)
 
 // Parses (words, index, ...) and returns that word, or NULL with an exception set. The caller's
 // reference keeps the array's memory alive during the call.
@@ -302,17 +298,18 @@ static PyMethodDef functions[] = {
      "wait(words, index, old, spins, timeout): spins, then sleeps, while the word is `old`. "
      "Returns the word, which may still be `old`."},
     {"guard_mappings", guard_files, METH_VARARGS, "guard_mappings(table): see lost_pages.h."},
-    {"pack_differences", differences_pack, METH_VARARGS,
+    {"pack_differences", pack_differences, METH_VARARGS,
      "pack_differences(old, new, codes, low, high): the number of escapes."},
-    {"add_differences", differences_add, METH_VARARGS,
-     "add_differences(words, codes, low, high): the number of escapes used."},
+    {"add_differences", add_differences, METH_VARARGS,
+     "add_differences(old, new, codes, low, high): the number of escapes used."},
     {"split_exponents", exponents_split, METH_VARARGS,
      "split_exponents(values, width, codes, side): the bytes written to side."},
     {"join_exponents", exponents_join, METH_VARARGS,
      "join_exponents(values, width, rest, codes, side): the bytes used of side."},
-    {"encode_integers", integers_encode, METH_VARARGS,
+    {"encode_integers", encode_integers, METH_VARARGS,
      "encode_integers(values, room): the number of bytes written."},
-    {"add_integers", integers_add, METH_VARARGS, "add_integers(sums, bytes): the number read."},
+    {"add_integers", add_integers, METH_VARARGS, "add_integers(sums, bytes): the number read."},
+    {"weigh_rows", weigh_rows, METH_VARARGS, "weigh_rows(values, weights of columns, sums)"},
     {NULL},
 };
 

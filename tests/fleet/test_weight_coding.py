@@ -21,8 +21,9 @@ def test_a_copy_follows_a_difference_and_goes_back(dtype, has_quanta):
     weight_coding.read_whole(copy, b"".join(weight_coding.whole(old)))
     assert copy.hash() == old.hash() != new.hash()
     payload = b"".join(weight_coding.difference(old, new))
-    weight_coding.apply(copy, payload)
-    assert copy.hash() == new.hash()
+    other = drawn(3, dtype, has_quanta)
+    assert weight_coding.apply(other, payload, copy) == other.hash() == new.hash()
+    assert weight_coding.apply(copy, payload) == copy.hash() == new.hash()
     weight_coding.undo(copy, payload)
     assert copy.hash() == old.hash()
 

@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 import pytest
 
+from samebits.arithmetic import kernels
 from samebits.arithmetic._native import add_differences, pack_differences
 from samebits.errors import Diverged
 from samebits.training.host_memory import HostMemory
@@ -13,6 +14,7 @@ from samebits.training.spawn import run_ranks
 from samebits.training.worker import Worker
 from samebits.zero import all_gather
 from samebits.zero.differences import Decoder, Encoder
+from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.training.harness import (
     gather,
     job_of,
@@ -25,9 +27,19 @@ from tests.training.harness import (
 
 
 def round_trip(olds, news):
-    encoded, copies = Encoder().encode(olds, news), [old.copy() for old in olds]
-    Decoder().apply(memoryview(encoded), copies)
-    assert [each.tobytes() for each in copies] == [each.tobytes() for each in news]
+    """Every instruction set must write the same bytes, and read them in place or not."""
+    encoded = Encoder().encode(olds, news)
+    try:
+        for isa in INSTRUCTION_SETS:
+            kernels.configure(isa)
+            assert Encoder().encode(olds, news) == encoded
+            copies, others = [old.copy() for old in olds], [np.zeros_like(old) for old in olds]
+            Decoder().apply(memoryview(encoded), others, copies)
+            Decoder().apply(memoryview(encoded), copies)
+            for found in copies, others:
+                assert [each.tobytes() for each in found] == [each.tobytes() for each in news]
+    finally:
+        kernels.configure()
     return len(encoded)
 
 
@@ -56,9 +68,16 @@ def test_streams_that_do_not_fit_are_refused():
     words, escapes = np.zeros(10, np.uint16), memoryview(bytearray(64))
     for codes, count in [(bytes(32), 64), (b"\0" + b"\x88" * 31, 1), (b"\x88" * 5, 0)]:
         with pytest.raises(ValueError, match="don't fit"):
-            add_differences(words, memoryview(codes), escapes[:count], escapes[:count])
+            add_differences(words, words, memoryview(codes), escapes[:count], escapes[:count])
     with pytest.raises(ValueError, match="don't fit"):
-        pack_differences(words, words, escapes[:32], escapes[:9], escapes[32:])
+        pack_differences(words, words, escapes[:32], escapes[:9], escapes[32:41])
+
+
+@pytest.mark.parametrize("escapes", [0, 63, 64, 65, 127, 255])
+def test_whole_groups_that_run_out_of_escapes_are_refused(escapes):
+    words, stream = np.zeros(256, np.uint16), memoryview(bytes(escapes))
+    with pytest.raises(ValueError, match="don't fit"):
+        add_differences(words, words, memoryview(bytes(128)), stream, stream)
 
 
 def wide_job():

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from samebits.arithmetic import kernels
-from samebits.arithmetic._native import add_integers, encode_integers
+from samebits.arithmetic._native import add_integers, encode_integers, weigh_rows
 from samebits.zero.integer.coding import Encoder, add
 from tests.arithmetic.machine import INSTRUCTION_SETS
 from tests.zero.frames import frame_of
@@ -50,6 +50,25 @@ def test_one_value_at_an_edge_comes_back_from_any_place(value):
         values = np.zeros(300, np.int32)
         values[place] = value
         round_trip([values])
+
+
+@pytest.mark.parametrize("usual", [0, 1, 2, 4, 8, 16])
+def test_a_value_at_the_edge_of_a_byte_comes_back_among_others(usual):
+    """The usual value sets the number of low bits, and so of levels."""
+    edges = np.int32([*range(-140, -120), *range(120, 140)])
+    values = np.full((len(edges), 256), usual, np.int32)
+    values[:, 77] = edges
+    round_trip([values])
+
+
+@pytest.mark.parametrize("shape", [(0, 5), (3, 0), (1, 1), (7, 15), (3, 16), (5, 2561)])
+def test_rows_are_weighed_as_numpy_weighs_them(shape):
+    random, sums = np.random.default_rng(0), np.ones(shape[0], np.uint32)
+    values, weights = (random.integers(0, 2**32, x, np.uint32) for x in (shape, shape[1]))
+    weigh_rows(values, weights, sums)
+    assert sums.tobytes() == (values @ weights).tobytes()
+    with pytest.raises(ValueError, match="don't fit"):
+        weigh_rows(np.zeros(values.size + 1, np.uint32), weights, sums)
 
 
 def test_every_instruction_set_writes_the_same_bytes():

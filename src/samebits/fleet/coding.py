@@ -18,9 +18,8 @@ Payload = bytes | bytearray | memoryview
 
 def encode(sums: Array, start: int, encoder: Encoder | None = None) -> tuple[Part, bytes]:
     """`sums` are int32, for a parameter's rows from `start` on. An `encoder` saves making one."""
-    checked = hashes.of_sums(sums, start)
-    code = _code(sums, encoder)
-    return Part(start, start + len(sums), len(code), sum=checked), code
+    code = _code(sums, encoder)  # first, since it hides the wait for memory
+    return Part(start, start + len(sums), len(code), sum=hashes.of_sums(sums, start)), code
 
 
 def encode_touched(sums: Array, rows: Array, encoder: Encoder | None = None) -> tuple[Part, bytes]:

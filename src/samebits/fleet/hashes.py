@@ -7,6 +7,7 @@ from blake3 import blake3
 from msgspec import msgpack
 from xxhash import xxh3_128
 
+from samebits.arithmetic import _native
 from samebits.arithmetic.floats import Array
 from samebits.zero.integer.operations import by_row
 
@@ -55,9 +56,9 @@ def of_sums(sums: Array, rows: int | Array) -> int:
     flipped bit changes it, and almost surely any piece that is lost, stale or in another's place.
     A total's is the sum of its frames', so a total that waits long needs no hash at each add.
     """
-    values = by_row(sums.view(np.uint32))
+    values, row_sums = by_row(np.ascontiguousarray(sums)), np.empty(len(sums), np.uint32)
+    _native.weigh_rows(values, _column_weights(values.shape[1]), row_sums)
     numbers = rows if np.ndim(rows) else rows + np.arange(len(sums))
-    row_sums = np.einsum("ij,j->i", values, _column_weights(values.shape[1]))
     return int(row_sums @ _weights(np.asarray(numbers)))
 
 

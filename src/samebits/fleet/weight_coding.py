@@ -60,11 +60,17 @@ def of_runs(
     return buffers
 
 
-def apply(rows: Rows, payload: Buffer) -> None:
-    """Turns a difference's old rows into the new ones. Raises ValueError if it doesn't fit."""
-    codes, decoder = _fill(2 * _quanta(rows), as_bytes(payload)), differences.Decoder()
-    for words, code in _with_codes(rows, codes):
-        decoder.apply(code, [words])
+def apply(rows: Rows, payload: Buffer, old: Rows | None = None) -> bytes:
+    """Writes a difference's new rows from any `old` ones, or else over the old ones.
+
+    Returns their hash, which it takes while they are in cache. Raises ValueError if it doesn't fit.
+    """
+    codes = _fill(2 * _quanta(rows), as_bytes(payload))
+    decoder, hasher = differences.Decoder(), hashes.WeightsHasher()
+    for (words, code), before in zip(_with_codes(rows, codes), _by_run(old or rows), strict=True):
+        decoder.apply(code, [words], [_words(before)])
+        hasher.add(words)
+    return hasher.finish(rows.quanta)
 
 
 def undo(rows: Rows, payload: Buffer) -> None:

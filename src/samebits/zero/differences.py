@@ -39,13 +39,18 @@ class Decoder:
     def __init__(self) -> None:
         self._streams = Streams()
 
-    def apply(self, encoded: memoryview, arrays: Sequence[Array]) -> None:
-        """Turn the old `arrays` into the new ones. Raises ValueError if `encoded` doesn't fit."""
+    def apply(
+        self, encoded: memoryview, arrays: Sequence[Array], olds: Sequence[Array] = ()
+    ) -> None:
+        """Writes the new `arrays` from any `olds`, or else over the old ones.
+
+        Raises ValueError if `encoded` doesn't fit.
+        """
         places = list(_places(arrays))
         size, used = places[-1].stop, 0
         codes, low, high = self._streams.unpack(encoded, [size, 2 * size, 2 * size])
-        for array, place in zip(arrays, places, strict=True):
-            used += add_differences(array, codes[place], low[used:], high[used:])
+        for old, new, place in zip(olds or arrays, arrays, places, strict=True):
+            used += add_differences(old, new, codes[place], low[used:], high[used:])
         if used < len(low):
             raise ValueError(f"it packed {len(low) - used} escapes too many")
 
