@@ -52,13 +52,21 @@ endian = 'little'
 """
 
 
+def with_own_share(command, **environment):
+    """Runs it in a login session of its own, since Linux shares the cores among those.
+
+    All of pytest's workers are in one, and together get only as much as one host of a test.
+    """
+    subprocess.run(command, check=True, env=os.environ | environment, start_new_session=True)
+
+
 def build(folder, target, *options, **environment):
     needs.module("mesonbuild")
     path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     setup = [sys.executable, "-m", "mesonbuild.mesonmain", "setup", folder, ROOT, *options]
     ninja = ["ninja", "-C", folder, target]
     for command in [ninja] if (folder / "build.ninja").exists() else [setup, ninja]:
-        subprocess.run(command, check=True, env=os.environ | environment | {"PATH": path})
+        with_own_share(command, **environment, PATH=path)
 
 
 def run_tests_on(module, folder, files, selection, **environment):
@@ -71,8 +79,8 @@ def run_tests_on(module, folder, files, selection, **environment):
     )
     files = [HERE.parent / file for file in files]
     options = ["-xqs", "-pno:cacheprovider", f"--basetemp={folder / 'tmp'}", "-k", selection]
-    environment = os.environ | environment | {"PYTHONPATH": str(package.parent)}
-    subprocess.run([sys.executable, "-c", script, *files, *options], check=True, env=environment)
+    command = [sys.executable, "-c", script, *files, *options]
+    with_own_share(command, **environment, PYTHONPATH=str(package.parent))
 
 
 @pytest.mark.slow
