@@ -33,8 +33,23 @@ I had expected the slow link's time to go into frames, and a trace of the table 
 Crowded cores were the main worry. We logged every debt in 63 tests of real fleets, with about ten busy programs on four cores. The largest was 1 s, against a limit of 15.
 In 68 tests of lockstep's faults it was 5 s, apart from that cut. Resends can't come from a starved process, since its kernel still answers, and links within one machine are not counted.
 
+## Whose is a stalled upload?
+
+CI then failed a test in which MinIO is down for 24 s. The outage had begun between two hosts' uploads, and lockstep charged all of it to the later one. A fleet held back its verdicts during an outage, but its debts grew all the same. And a tester's store, which stalled 1.5% of all uploads for 12 s, cost a sound host its place whenever one was hit twice in a row.
+
+| Rule | Result |
+|---|---|
+| Clear all debts at an outage | Not built. A leader with a slow path sees a moment's outage at each renewal, until a member has tried the store. That would clear a bad host's debt again and again. |
+| Charge nobody during an outage, and for twice its length afterwards | **Kept.** The bound is two time-outs, for which a swallowed upload hangs. |
+| Raise the limit | Not built. Every hung host would stay longer, and three stalls would pass it. |
+| Don't count a host's longest wait that has ended | **Kept.** It covers two stalls in a row, and a host that hangs goes as soon as before. One that is late in every step gets about one step more. |
+| Set a host's waits of the last ten minutes against the usual host's | **Kept.** It covers longer runs of stalls in a store that stalls often. |
+
+I expected those rules to keep every host under random stalls. In six simulated jobs of four hosts, with a fifth of 40 uploads each stalled for 12 s, two still lost a host for a term. In the first, it was hit five times in a row near the start. Nothing tells that from a slow host.
+
 ## What remains
 
+- One stall that outlasts the limit, while the store answers all other requests, looks like a hung host. That host is left out for a term.
 - Lockstep still judges slow cores, and links that are slow but lose nothing, at a step's end, in `stragglers.py`. That needs each step's rows.
 - The watchdog, a host's own check of a hung pass, and the leader's check of a host that computes no leaf are still separate. They are for hosts that hold up nobody, or for when all stand still.
 - A lone heir has nobody to be compared with, so only its own 30 s for a disk, or the watchdog, ends its wait.

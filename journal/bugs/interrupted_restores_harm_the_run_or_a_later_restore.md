@@ -23,5 +23,3 @@
 **Test:** `tests/history/test_interrupted_restores.py`.
 
 **Cost:** The lease and the log's tail are read twice for each renamed folder, which was not timed. A cut restore into a new place now asks for `--step` if the backup has been updated since.
-
-**Still open:** A retry copies retired checkpoints again, beside the cut copies. Deleting those is unsafe while the log may be short, since a pending folder past its end may have been committed.

@@ -1,6 +1,7 @@
 """A restore that is paused, abandoned or mistyped harms neither the run nor a later restore."""
 
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -110,13 +111,46 @@ def test_until_that_lead_is_gone(local, backup, way):
     assert samebits.backup(local.url, backup).checkpoints == (step,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_retry_needs_no_room_for_a_second_copy(local, backup, monkeypatch):
+@pytest.fixture
+def cut_copies(local, backup, monkeypatch):
+    """A restore has copied two retired checkpoints under new names, and is killed."""
     writer = Writer(local).save(1, 2)
     samebits.backup(local.url, backup)
     writer.save(3, 4)
+    before = set(list_folders(local))
     with monkeypatch.context() as patch, pytest.raises(Killed):
         patch.setattr("samebits.history.recover.find_candidates", lambda *_: die())
         samebits.restore(backup, local.url)
+    return sorted(set(list_folders(local)) - before)
+
+
+def test_a_retry_needs_no_room_for_a_second_copy(local, backup, cut_copies):
     samebits.restore(backup, local.url)
     assert sorted(each.step for each in list_folders(local)) == [1, 2, 3, 4]
+    for checkpoint in RunLog(local).state.checkpoints:
+        load(local, checkpoint)
+
+
+@pytest.mark.parametrize("lost", ["a shard", "a shard's bit", "all", "a manifest's bit"])
+def test_it_completes_what_was_cut_or_has_rotted_since(local, backup, cut_copies, lost):
+    files = sorted(Path(local.path(cut_copies[1].name)).iterdir())
+    shard, manifest = (next(x for x in files if part in x.name) for part in (".shard", "manifest"))
+    if lost.endswith("bit"):
+        flip(shard if "shard" in lost else manifest, 100)
+    else:
+        for file in [shard] if lost == "a shard" else (x for x in files if x.name != "pending"):
+            file.unlink()
+    assert samebits.restore(backup, local.url).step == 2
+    load(local, latest := RunLog(local).state.latest)
+    assert (latest.folder == cut_copies[1].name) == ("manifest" not in lost)
+
+
+def test_but_uses_no_name_that_a_job_may_be_deleting(local, backup, cut_copies, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("tests.store.writer.collect_garbage", lambda *_: None)
+        Writer(local), Writer(local)
+    samebits.restore(backup, local.url)
+    for folder in cut_copies:
+        local.delete(folder.name)
+    for checkpoint in RunLog(local).state.checkpoints:
+        load(local, checkpoint)

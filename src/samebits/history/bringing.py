@@ -1,14 +1,15 @@
 """Brings a backup's checkpoints into its run, before the entry that makes the run keep them."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+
+from blake3 import blake3
 
 from samebits.errors import Damaged
 from samebits.store import Store
 from samebits.store.checkpoints.copying import CheckpointCopier
-from samebits.store.checkpoints.folders import last_generation
 from samebits.store.checkpoints.manifests import read_manifest
-from samebits.store.checkpoints.renaming import copy_renamed
+from samebits.store.checkpoints.renaming import CopyMark, copy_renamed, mark_for
 from samebits.store.checkpoints.soundness import Depth, FileCheck
 from samebits.store.log.entries import RunState
 from samebits.store.log.parts import Checkpoint
@@ -31,6 +32,13 @@ def restorable(backup: RunLog, last: int) -> list[Checkpoint]:
     return [*kept, *filter(files.is_whole, same)]
 
 
+def _plan_of(chains: Iterable[tuple[Checkpoint, ...]], state: RunState) -> str:
+    """A hash of all that decides the copies' files, but for their first generation."""
+    named = set(state.with_files)
+    parts = sorted({(part.manifest, part in named) for chain in chains for part in chain})
+    return blake3(repr(parts).encode()).hexdigest()
+
+
 class Bringer:
     """Mends the folders that the run's log still names, and copies all others under new names."""
 
@@ -49,11 +57,11 @@ class Bringer:
             with suppress(Damaged):  # Its copying fails too, unless the run has that manifest.
                 chains[each] = (*read_manifest(self._source, each).chain, each)
         old = sorted({part.generation for chain in chains.values() for part in chain})
-        first = max(state.generation, last_generation(self._target)) + 1
-        generations = {generation: first + at for at, generation in enumerate(old)}
+        mark = mark_for(self._target, state, _plan_of(chains.values(), state))
+        generations = {generation: mark.first + at for at, generation in enumerate(old)}
         for each in wanted:
             try:
-                yield each, self._bring(chains[each], state, generations, require_alone)
+                yield each, self._bring(chains[each], state, generations, mark, require_alone)
             except Damaged as error:
                 yield each, error
 
@@ -62,6 +70,7 @@ class Bringer:
         chain: tuple[Checkpoint, ...],
         state: RunState,
         generations: dict[int, int],
+        mark: CopyMark,
         require_alone: Callable[[], None],
     ) -> Checkpoint:
         checkpoint, named = chain[-1], set(state.with_files)
@@ -74,7 +83,7 @@ class Bringer:
                 stores = self._source, self._target
                 generation = generations[part.generation]
                 self._parts[part] = copy_renamed(
-                    *stores, part, generation, self._parts, require_alone
+                    *stores, part, generation, self._parts, mark, require_alone
                 )
             elif problems := self.copier.copy(part):
                 raise Damaged(problems[0])
