@@ -58,7 +58,7 @@ class Channel:
     ) -> None:
         self.link, self.moves = link, 0
         link.receiver = self
-        link.unsent_limit = CHUNK_BYTES
+        link.carries_bulk = True
         self._loop, self._on_message, self._on_close = loop, on_message, on_close
         self._urgent: deque[Iterator[tuple[Tag, list[memoryview]]]] = deque()
         self._bulk: deque[Iterator[tuple[Tag, list[memoryview]]]] = deque()
@@ -89,8 +89,8 @@ class Channel:
 
     def look(self) -> bool:
         """Whether any byte has come since the last look, though it may not end a frame."""
-        heard = self.link.received_bytes > self._received_bytes
-        self._received_bytes = self.link.received_bytes
+        before, received = self._received_bytes, self.link.received_bytes
+        heard, self._received_bytes = received > before, max(received, before)
         if heard and self._in_message:
             self._moved()
         return heard

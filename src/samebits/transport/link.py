@@ -1,11 +1,13 @@
 """One connection that carries frames without blocking, and the listener that accepts them."""
 
 import errno
+import fcntl
 import itertools
 import os
 import select
 import socket
 import struct
+import termios
 import threading
 import time
 from collections import deque
@@ -26,7 +28,9 @@ PROOF_TIME_OUTS = 40  # for a dialer that has its answer; the slowest that we ha
 FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
 PATIENCE_GROWTH = 4  # from one unanswered dial to the next
 _MIN_RTT = struct.Struct("148xI")  # in linux/tcp.h's tcp_info, in microseconds
-_READ_AHEAD = 16 << 10  # past a header: copying this much costs less than a second system call
+_READ_AHEAD = 16 << 10  # past a record: copying this much costs less than a second system call
+# Of bulk that waits in the kernel, where nothing can pass it. The loop is woken when half is left.
+_UNSENT_BYTES = 2 * frames.RECORD_BYTES
 _READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
 
 
@@ -51,13 +55,13 @@ class Link:
         self.opened = self.has_spoken = False
         self.refused = False  # nothing listens at the address, or nothing that has the secret
         self.receiving_seconds = 0.0  # between frames' headers and their ends
-        self.received_bytes = 0
-        self.unsent_limit = 0  # of the bytes that wait in the kernel, where nothing can pass them
+        self.carries_bulk = False  # Set it before a TCP link opens.
         # Given the keys and the bytes so far, it reads on if the first header can't be decrypted.
         self.read_otherwise: Callable[[Keys, bytes], Reader[None]] | None = None
         self._loop = loop
         self._sock: socket.socket | None = None
-        self._closed = self._blocked = self._at_header = False
+        self._closed = self._wants_writes = False
+        self._read_bytes, self._low_water = 0, 1
         self._lock = threading.Lock()
         self._outgoing: deque[tuple[Iterator[list[memoryview]], Callback | None]] = deque()
         self._unsent: list[memoryview] = []  # of the record that is being sent
@@ -155,13 +159,21 @@ class Link:
         with self._lock:
             if not self._closed:
                 self._outgoing.append((records(), sent))
-                if self.opened and not self._blocked:
+                if self.opened and len(self._outgoing) == 1:
                     self._write()
 
     @property
     def idle(self) -> bool:
         """Nothing is left to send."""
         return not self._outgoing
+
+    @property
+    def received_bytes(self) -> int:
+        """With those that wait in the kernel for the rest of a record. For the loop's thread."""
+        if self._sock is None or self._low_water == 1:
+            return self._read_bytes
+        unread: int = struct.unpack("i", fcntl.ioctl(self._sock, termios.FIONREAD, bytes(4)))[0]
+        return self._read_bytes + unread
 
     @property
     def round_trip(self) -> float:
@@ -210,8 +222,8 @@ class Link:
         if self._sock and self._peer_listens:
             address, timeout, resending = self._peer_listens
             Liveness(self._loop, self._sock, address, timeout, self._fail, resending)
-        if self._sock and self.unsent_limit:
-            self._sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, self.unsent_limit)
+        if self._sock and self.carries_bulk:
+            self._sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
         with self._lock:
             self._cipher = Cipher(keys.sending)
             self.opened = True
@@ -219,9 +231,7 @@ class Link:
         incoming = Cipher(keys.receiving)
         record = memoryview(bytearray(frames.HEADER_BYTES))
         while True:
-            self._at_header = True
             yield record
-            self._at_header = False
             try:
                 header = incoming.decrypt_header(record, self.receiver.limit)
             except BadFrame:
@@ -240,7 +250,10 @@ class Link:
     def _ready(self, events: int) -> None:
         if events & select.EPOLLOUT:
             with self._lock:
-                self._write()
+                if self._outgoing:
+                    self._write()
+                else:  # No sooner, since the next chunk often follows at once.
+                    self._want_writes(False)
         if events & ~select.EPOLLOUT:
             self._read()
 
@@ -248,12 +261,9 @@ class Link:
         for _ in range(_READS_IN_A_ROW):
             if (sock := self._sock) is None:
                 return
-            data = b""
+            wanted, ahead = len(self._incoming), memoryview(bytearray(_READ_AHEAD))
             try:
-                if self._at_header:
-                    count = len(data := sock.recv(_READ_AHEAD))
-                else:
-                    count = sock.recv_into(self._incoming)
+                count = sock.recvmsg_into([self._incoming, ahead])[0]
             except BlockingIOError:
                 return
             except OSError as error:
@@ -262,14 +272,22 @@ class Link:
             if not count:
                 self._fail("the connection was closed")
                 return
-            self.received_bytes += count if self.opened else 0
-            if data:
-                self._hand_out(sock, memoryview(data))
-            else:
-                self._advance(count)
-            # Most likely nothing is left, and the loop calls again if there is.
-            if len(data) < _READ_AHEAD:
+            self._read_bytes += count if self.opened else 0
+            self._advance(min(count, wanted))
+            self._hand_out(sock, ahead[: max(count - wanted, 0)])
+            if self._sock is sock and self.carries_bulk and self._await_record(sock):
                 return
+            # Most likely nothing is left, and the loop calls again if there is.
+            if count < wanted + _READ_AHEAD:
+                return
+
+    def _await_record(self, sock: socket.socket) -> bool:
+        """If much of one is missing, the loop is woken once for it, and not for each packet."""
+        low_water = len(self._incoming) if len(self._incoming) > _READ_AHEAD else 1
+        if low_water != self._low_water:
+            self._low_water = low_water
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
+        return low_water > 1
 
     def _hand_out(self, sock: socket.socket, data: memoryview) -> None:
         """Give the reader all that was read ahead, unless it ends the connection first."""
@@ -309,9 +327,14 @@ class Link:
                 count -= len(unsent.pop(0))
             if unsent:
                 unsent[0] = unsent[0][count:]
-        if self._blocked != bool(self._outgoing):
-            self._blocked = not self._blocked
-            self._loop.want_writes(self._sock, self._blocked)
+                break
+        if self._outgoing:
+            self._want_writes(True)
+
+    def _want_writes(self, wanted: bool) -> None:
+        if self._sock and wanted != self._wants_writes:
+            self._wants_writes = wanted
+            self._loop.want_writes(self._sock, wanted)
 
 
 class Listener:
