@@ -5,6 +5,7 @@ import socket
 import threading
 import weakref
 from contextlib import ExitStack, suppress
+from functools import partial
 
 import pytest
 
@@ -48,7 +49,7 @@ class Fleet:
         self.asked.append((host, header))
         answer(header[::-1], [bytes(payload)[::-1]])
 
-    def ask(self, asker, host, header=b"", parts=(), urgent=False):
+    def ask(self, asker, host, header=b"", parts=(), urgent=False, rank=0):
         """A list that gets the request's outcomes."""
         outcomes = []
         self.hosts[asker].request(
@@ -59,6 +60,7 @@ class Fleet:
             lambda header, payload: outcomes.append((header, bytes(payload))),
             lambda: outcomes.append(FAILED),
             urgent,
+            rank,
         )
         assert not outcomes
         return outcomes
@@ -362,8 +364,9 @@ def test_a_joiner_is_heard_once_it_is_known_and_no_longer_once_it_has_gone(fleet
         [(Tag(Kind.CHUNK, 9), 1)],
         [(Tag(Kind.PING), 1)],
         [(Tag(99), 0)],
+        [(Tag(Kind.ROOM, 9), 0)],
     ],
-    ids=["payload", "header", "three begun", "long chunk", "stray chunk", "long ping", "kind"],
+    ids=["payload", "header", "3 begun", "long chunk", "stray chunk", "long ping", "kind", "room"],
 )
 def test_a_size_that_doesnt_fit_ends_the_link(fleet, sent):
     a = fleet.add("a")
@@ -412,6 +415,45 @@ def test_large_requests_wait_for_room_and_others_pass_them(fleet, monkeypatch):
         held[answered][1](b"", [])
     fleet.wait(*asked)
     assert asked == [[(b"", b"")]] * 8
+
+
+def test_a_host_starts_its_requests_of_the_lowest_rank_first_whatever_their_peers(fleet):
+    for name in "abc":
+        fleet.add(name)
+    fleet.introduce()
+    ranks, started = [9, 5, 3, 4, 1, 2, 1], []
+
+    def make(rank):
+        started.append(rank)
+        return []
+
+    for name, rank in zip("bbcbbcc", ranks, strict=True):
+        payload, size = partial(make, rank), peers.IN_FLIGHT_BYTES
+        fleet.hosts["a"].request(name, b"", payload, size, lambda *_: None, pytest.fail, rank=rank)
+    fleet.loop.run(lambda: len(fleet.asked) == len(ranks))
+    assert started == [9, 1, 1, 2, 3, 4, 5]
+
+
+def test_room_goes_to_the_lowest_rank_and_a_request_without_any_holds_up_no_other(
+    fleet, monkeypatch
+):
+    monkeypatch.setattr(intake, "INTAKE_BYTES", MIB)
+    held = []
+    owner = fleet.add("owner", on_request=lambda *request: held.append(request))
+    for name in "ab":
+        fleet.add(name)
+    fleet.introduce()
+    fleet.ask("a", "owner", b"first", [bytes(MIB)], rank=9)
+    fleet.wait(held)
+    for waiting, (name, rank) in enumerate([("a", 3), ("b", 2), ("a", 1)], 1):
+        fleet.ask(name, "owner", b"%d" % rank, [bytes(MIB)], rank=rank)
+        fleet.loop.run(lambda waiting=waiting: len(owner._intake._waiting) == waiting)
+    fleet.ask("a", "owner", b"small", [bytes(1000)], rank=9)
+    fleet.loop.run(lambda: len(held) == 2)
+    for answered, count in (0, 3), (2, 4), (3, 5):
+        held[answered][-1](b"", [])
+        fleet.loop.run(lambda count=count: len(held) == count)
+    assert [header for _, header, *_ in held] == [b"first", b"small", b"1", b"2", b"3"]
 
 
 @pytest.mark.parametrize("fault", ["silent", "gone"])

@@ -1,7 +1,7 @@
 """Messages of any size on one link, cut into chunks so that an urgent one can pass a large one.
 
 A message is a frame with its header, and then its payload's chunks. Its number names it in both.
-An asker's large payload waits until the other end's `Intake` has room.
+An asker's large message waits, and holds up no other, until the other end's `Intake` has room.
 All of this runs in the loop's thread.
 """
 
@@ -20,7 +20,11 @@ from samebits.transport.link import MEMORY_BYTES, Link, views
 CHUNK_BYTES = RECORD_BYTES
 MAX_HEADER_BYTES = 16 << 20
 MAX_PAYLOAD_BYTES = MEMORY_BYTES
+_KIND_BITS = 8
 _CHUNKS_IN_A_ROW = 4  # then the loop's other sockets and timers get a turn
+
+
+Frames = Iterator[tuple[Tag, list[memoryview]]]
 
 
 class Kind(IntEnum):
@@ -30,7 +34,8 @@ class Kind(IntEnum):
     PING = 3
     PONG = 4  # bytes have come from you
     MOVING = 5  # and some of them were of messages
-    ROOM = 6  # for the payload of your last bulk message
+    ROOM = 6  # for your message of that number
+    WANT = 7  # room for a message. The kind's higher bits are its rank.
 
 
 class Message(NamedTuple):
@@ -60,27 +65,34 @@ class Channel:
         link.receiver = self
         link.carries_bulk = True
         self._loop, self._on_message, self._on_close = loop, on_message, on_close
-        self._urgent: deque[Iterator[tuple[Tag, list[memoryview]]]] = deque()
-        self._bulk: deque[Iterator[tuple[Tag, list[memoryview]]]] = deque()
+        self._urgent, self._bulk = deque[Frames](), deque[Frames]()
+        self._without_room: dict[int, Frames] = {}
         self._pumping = self._closed = self._in_message = self._got_message = False
         self._coming: dict[int, tuple[Message, int]] = {}  # and how much of each is here
         self._received_bytes = self._unheard = 0
-        self._intake, self._awaits_room = intake, False
-        self._large: tuple[Channel, int] | None = None  # the request whose payload is to come
+        self._intake = intake
+        self._wanted: set[tuple[Channel, int]] = set()  # the large requests that are to come
 
-    def send(self, number: int, header: bytes, parts: list[memoryview], urgent: bool) -> None:
+    def send(
+        self, number: int, header: bytes, parts: list[memoryview], urgent: bool, rank: int = 0
+    ) -> None:
         """`parts` must not change until the other end has them."""
         if self._closed:
             return
         size = sum(map(len, parts))
 
-        def frames() -> Iterator[tuple[Tag, list[memoryview]]]:
-            self._awaits_room |= _needs_room(size, urgent) and not self._intake
+        def frames() -> Frames:
             yield Tag(Kind.URGENT if urgent else Kind.BULK, number, size), views([header])
             for chunk in cut(parts, CHUNK_BYTES):
                 yield Tag(Kind.CHUNK, number), chunk
 
-        (self._urgent if urgent or not size else self._bulk).append(frames())
+        if urgent or not size:
+            self._urgent.append(frames())
+        elif self._intake or size <= UNASKED_BYTES:
+            self._bulk.append(frames())
+        else:
+            self._without_room[number] = frames()
+            self._urgent.append(iter([(Tag(Kind.WANT | rank << _KIND_BITS, number, size), [])]))
         self._pump()
 
     def ping(self) -> None:
@@ -98,14 +110,17 @@ class Channel:
     def acknowledge(self, queue_moves: bool, silent_ticks: int) -> None:
         """At each tick, tell the asker that its bytes arrive, if they do, or that its turn nears.
 
-        After so many `silent_ticks`, its payload holds up no other.
+        After so many `silent_ticks`, its payloads hold up no other.
         """
         assert self._intake
-        is_heard, is_waiting = self.look(), self._intake.is_waiting(self._large)
-        self._unheard = 0 if is_heard or is_waiting or not self._large else self._unheard + 1
+        admitted = {each for each in self._wanted if not self._intake.is_waiting(each)}
+        is_heard = self.look()
+        self._unheard = 0 if is_heard or not admitted else self._unheard + 1
+        nears = queue_moves and admitted != self._wanted
         if self._unheard == silent_ticks:
-            self._intake.end(self._large)
-        nears = is_waiting and queue_moves
+            self._wanted -= admitted
+            self._unheard = 0
+            self._intake.end(*admitted)
         if (is_heard or nears) and self.link.idle:
             is_moving = self._got_message or nears
             self.link.send(Tag(Kind.MOVING if is_moving else Kind.PONG), [], self._sent)
@@ -116,28 +131,41 @@ class Channel:
         self.link.close()
         self._urgent.clear()
         self._bulk.clear()
+        self._without_room.clear()
         self._coming.clear()
         if self._intake:
-            self._intake.end(self._large)
+            self._intake.end(*self._wanted)
 
     def closed(self, link: Link, reason: str) -> None:
         self.close()
         self._on_close(self)
 
     def frame(self, link: Link, header: Header) -> tuple[list[memoryview], Callback]:
-        kind, number, size = header.tag
+        ranked, number, size = header.tag
+        rank, kind = divmod(ranked, 1 << _KIND_BITS)
         self._in_message = kind <= Kind.CHUNK
         if kind == Kind.CHUNK:
             return self._room_for_chunk(number, header.size)
         if self._in_message:
             return self._room_for_header(number, header.size, size, kind == Kind.URGENT)
-        if header.size or kind > Kind.ROOM:
+        if header.size or kind > Kind.WANT:
             raise BadFrame(f"it sent a frame of kind {kind} with {header.size} bytes")
         self.moves += kind >= Kind.MOVING
-        return [], self._on_room if kind == Kind.ROOM else lambda: None
+        if kind == Kind.WANT:
+            return [], partial(self._on_want, number, size, rank)
+        return [], partial(self._on_room, number) if kind == Kind.ROOM else lambda: None
 
-    def _on_room(self) -> None:
-        self._awaits_room = False
+    def _on_want(self, number: int, size: int, rank: int) -> None:
+        if not self._intake:
+            raise BadFrame("it asked for room for an answer")
+        self._wanted.add(request := (self, number))
+        admit = partial(self.link.send, Tag(Kind.ROOM, number), [], self._sent)
+        self._intake.ask(request, size, rank, admit)
+
+    def _on_room(self, number: int) -> None:
+        if number not in self._without_room:
+            raise BadFrame("it gave room that nobody had asked for")
+        self._bulk.append(self._without_room.pop(number))
         self._pump()
 
     def _room_for_header(
@@ -162,16 +190,11 @@ class Channel:
     def _arrived(self, message: Message, size: int) -> None:
         self._moved()
         self._in_message = False
-        request = self, message.number
-        if size == len(message.payload):
-            self._large = None if request == self._large else self._large
+        if size < len(message.payload):
+            self._coming[message.number] = message, size
+        else:
+            self._wanted.discard((self, message.number))
             self._on_message(self, message)
-            return
-        self._coming[message.number] = message, size
-        if self._intake and not size and _needs_room(len(message.payload), message.urgent):
-            self._large = request
-            admit = partial(self.link.send, Tag(Kind.ROOM), [], self._sent)
-            self._intake.ask(request, len(message.payload), admit)
 
     def _moved(self) -> None:
         self.moves += 1
@@ -179,7 +202,7 @@ class Channel:
 
     def _sent(self) -> None:
         """The link's lock is held, so nothing can be sent from here."""
-        if not self._pumping and any(self._queues()):
+        if not self._pumping and (self._urgent or self._bulk):
             self._loop.soon(self._pump)
 
     def _pump(self) -> None:
@@ -193,17 +216,10 @@ class Channel:
         if self.link.idle:
             self._sent()
 
-    def _queues(self) -> list[deque[Iterator[tuple[Tag, list[memoryview]]]]]:
-        return [self._urgent] if self._awaits_room else [self._urgent, self._bulk]
-
     def _next_frame(self) -> tuple[Tag, list[memoryview]] | None:
-        for queue in self._queues():
+        for queue in self._urgent, self._bulk:
             while queue:
                 if frame := next(queue[0], None):
                     return frame
                 queue.popleft()
         return None
-
-
-def _needs_room(payload_bytes: int, urgent: bool) -> bool:
-    return payload_bytes > UNASKED_BYTES and not urgent

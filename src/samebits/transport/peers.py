@@ -4,13 +4,14 @@ A host dials each peer that it has a request for, and the answers come back on t
 that fails ends only its own requests. See journal/peers.md.
 """
 
+import heapq
 import itertools
 import socket
-from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
+from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
@@ -39,18 +40,21 @@ SILENT_TICKS = 4
 TICKS_TO_RECOVER = 6
 
 
-@dataclass(slots=True)
-class _Request:
+class _Request(NamedTuple):
+    """They sort in the order in which they are to start."""
+
+    is_bulk: bool
+    rank: int
+    number: int
     header: bytes
     payload: Callable[[], Buffers | None]
     nbytes: int
     on_answer: Callable[[bytes, memoryview], None]
     on_failure: Callback
-    urgent: bool
 
     @property
     def cost(self) -> int:
-        return 0 if self.urgent else max(self.nbytes, LEAST_REQUEST_BYTES)
+        return max(self.nbytes, LEAST_REQUEST_BYTES) if self.is_bulk else 0
 
 
 @dataclass(slots=True, eq=False)
@@ -59,7 +63,7 @@ class _Peer:
 
     name: str
     channel: Channel | None = None
-    queue: deque[_Request] = field(default_factory=deque)
+    queue: list[_Request] = field(default_factory=list)  # a heap
     started: dict[int, _Request] = field(default_factory=dict)
     in_flight: int = 0
     moves: int = 0
@@ -127,12 +131,14 @@ class Peers:
         on_answer: Callable[[bytes, memoryview], None],
         on_failure: Callback,
         urgent: bool = False,
+        rank: int = 0,
     ) -> None:
         """Exactly one callback follows. After a failure, it does no harm to ask again at once.
 
         `nbytes` is about the size of the payload and the answer. Unless it is 0, `payload` is
         called in another thread, so it may read a disk. If it returns None, the request fails.
         An `urgent` request and its answer pass all others, and are under no limit.
+        Of the rest, those of the lowest `rank` go first, both here and at the `host`.
         """
         if host != self._me and host not in self._members:
             self._loop.later(self._tick_seconds, on_failure)
@@ -140,14 +146,11 @@ class Peers:
         if host not in self._peers:
             self._peers[host] = _Peer(host)
         peer = self._peers[host]
-        request = _Request(header, payload, nbytes, on_answer, on_failure, urgent)
-        if urgent:
-            peer.queue.appendleft(request)
-        else:
-            peer.queue.append(request)
+        order = not urgent, rank, next(self._numbers)
+        heapq.heappush(peer.queue, _Request(*order, header, payload, nbytes, on_answer, on_failure))
         self._turns[peer] = None
-        while self._start_next(peer):
-            pass
+        while self._may_start(peer):
+            self._start_next(peer)
 
     def stalled(self) -> tuple[str, ...]:
         """The members that this host has waited for in vain for the time-out, until they answer."""
@@ -161,22 +164,21 @@ class Peers:
         self._makers.shutdown(wait=False, cancel_futures=True)
 
     def _release(self) -> None:
-        """Start what the limits allow: a request for each peer in turn."""
-        started = True
-        while started and self._in_flight < IN_FLIGHT_BYTES:
-            started = False
-            for peer in list(self._turns):
-                started |= self._start_next(peer)
-                if self._in_flight >= IN_FLIGHT_BYTES:
-                    return
+        """Start what the limits allow: by rank, and then a request for each peer in turn."""
+        while self._in_flight < IN_FLIGHT_BYTES and (
+            able := [*filter(self._may_start, self._turns)]
+        ):
+            self._start_next(min(able, key=lambda peer: peer.queue[0].rank))
 
-    def _start_next(self, peer: _Peer) -> bool:
+    def _may_start(self, peer: _Peer) -> bool:
         if not peer.queue or peer.failed or self._closed:
             return False
         full = peer.in_flight >= PEER_BYTES or self._in_flight >= IN_FLIGHT_BYTES
-        if not peer.queue[0].urgent and (full or peer.unheard >= SILENT_TICKS):
-            return False
-        request, number = peer.queue.popleft(), next(self._numbers)
+        return not peer.queue[0].is_bulk or not (full or peer.unheard >= SILENT_TICKS)
+
+    def _start_next(self, peer: _Peer) -> None:
+        request = heapq.heappop(peer.queue)
+        number = request.number
         del self._turns[peer]
         if peer.queue:
             self._turns[peer] = None
@@ -189,7 +191,6 @@ class Peers:
             )
         else:
             self._send(peer, number, request.payload())
-        return True
 
     def _account(self, peer: _Peer, more_bytes: int, still: int) -> None:
         if peer.still < SILENT_TICKS:
@@ -211,7 +212,8 @@ class Peers:
             self._loop.soon(self._release)
             self._loop.soon(request.on_failure)
         elif peer.channel:
-            peer.channel.send(number, request.header, views(payload), request.urgent)
+            parts, urgent = views(payload), not request.is_bulk
+            peer.channel.send(number, request.header, parts, urgent, request.rank)
         else:
             self._ask_myself(peer, number, payload)
 
@@ -293,7 +295,7 @@ class Peers:
         for peer in self._peers.values():
             peer.failed = False
             self._look_at(peer)
-            while peer.queue and peer.queue[0].urgent:
+            while self._may_start(peer) and not peer.queue[0].is_bulk:
                 self._start_next(peer)
         self._release()
 

@@ -29,7 +29,7 @@ class FakeThreads:
     def __init__(self, loop, seconds=0.0):
         self._loop, self.seconds = loop, seconds
 
-    def run(self, work, then=lambda _: None):
+    def run(self, work, then=lambda _: None, order=0):
         self._loop.later(self.seconds, lambda: then(work()))
 
 
@@ -47,7 +47,7 @@ class FakeRequests:
     def ask(self, host, request, then, urgent=True):
         self.send(host, request, list, 0, then)
 
-    def send(self, host, request, payload, nbytes, then):
+    def send(self, host, request, payload, nbytes, then, rank=0):
         self._sent.append(Sent(host, request, payload, then))
 
     def take(self):

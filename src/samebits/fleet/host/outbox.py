@@ -170,7 +170,9 @@ class Outbox:
         kept.is_new = False
         self._delivered_on_disk.pop(kept, None)  # An heir needs it.
         then = partial(self._on_answer, owner, [kept])
-        self._requests.send(owner.host, Deliver(owner.tenure, kept.frame), read, kept.nbytes, then)
+        # Differences go first, since passes wait for them, and then the older step's frames.
+        request, rank = Deliver(owner.tenure, kept.frame), kept.frame.id.step
+        self._requests.send(owner.host, request, read, kept.nbytes, then, rank=rank)
 
     def _read(self, kept: Kept, is_suspect: bool) -> list[Bytes] | None:
         """On any thread. An owner checks each frame, and may have refused this one for a flip."""

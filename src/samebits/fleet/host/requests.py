@@ -42,6 +42,7 @@ class Requests:
         nbytes: int,
         then: Then,
         urgent: bool = False,
+        rank: int = 0,
     ) -> None:
         self._peers.request(
             host,
@@ -51,4 +52,5 @@ class Requests:
             lambda header, data: then(_decode_answer(header), data),
             lambda: then(None, b""),
             urgent,
+            rank,
         )

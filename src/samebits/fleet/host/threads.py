@@ -14,8 +14,11 @@ class Threads:
         self._loop, self._pool = loop, Pool(name, limit)
 
     def run(
-        self, work: Callable[[], Result], then: Callable[[Result], None] = lambda _: None
+        self,
+        work: Callable[[], Result],
+        then: Callable[[Result], None] = lambda _: None,
+        order: int = 0,
     ) -> None:
-        """The loop raises any error of `work`."""
-        future = self._pool.submit(work)
+        """The loop raises any error of `work`. That of the lowest `order` begins first."""
+        future = self._pool.submit(work, order)
         future.add_done_callback(lambda done: self._loop.soon(lambda: then(done.result())))
