@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from samebits.api import training
 from samebits.cli import main
 from samebits.cluster.host import launch
+from samebits.cluster.protocol.gatherer import Gatherer
 from samebits.fleet import choice
 from samebits.fleet.compute.rank import ComputeRank
 from samebits.fleet.compute.stream import Stream
@@ -49,6 +50,12 @@ def install(traps):
     def choose_shape(*arguments, real=choice.choose_shape):
         fields = json.loads((traps / "shape").read_text()) if (traps / "shape").exists() else {}
         return replace(real(*arguments), **fields)
+
+    def place(gatherer, pongs, resizing, real=Gatherer._place):
+        """The file `begin with` has the number of hosts that the first generation waits for."""
+        trap = traps / "begin with"
+        if resizing or not trap.exists() or len(pongs) >= int(trap.read_text()):
+            real(gatherer, pongs, resizing)
 
     def begin_reading(copies, step, real=WorkingCopies.begin_reading):
         copy = real(copies, step)
@@ -131,6 +138,7 @@ def install(traps):
         real(job, sets)
 
     hooked.install(traps)
+    Gatherer._place = place
     if not (traps / "lockstep").exists():
         switch.turn_on()
     if (traps / "no backups").exists():
