@@ -22,6 +22,10 @@ from samebits.store.log.entries import Ended, RunState
 from samebits.store.log.lease import Lease
 from samebits.trust.faults import Fault
 
+# Of a released lease, while a host that has found it reads the log and takes it. A slow store slows
+# both alike.
+READS_TO_TAKE = 6
+
 
 class Election:
     """Quiet while the follower hears a leader. `leader` is set while this host holds the lease."""
@@ -42,6 +46,7 @@ class Election:
         self._cause = ""  # and why
         self._slow_holder = ""  # that has just made way for that reason
         self._hold_until = 0.0
+        self._reads = 0  # that have found this lease
         self._yielded_in: int | None = None  # this host's last generation when it gave way
         self._wary = False
         self._barred = False
@@ -213,6 +218,7 @@ class Election:
     def _on_lease(self, lease: Lease) -> None:
         context = self._context
         self._note(lease)
+        self._reads += 1
         if lease.holder != self._vacated:
             self._vacated = None  # It may yet come back and hold the lease again.
         if self._follower.silence <= 2 * context.beat:
@@ -223,7 +229,7 @@ class Election:
         if not vacant and context.now < lapses_at:
             self._look_at = min(self._look_at, lapses_at)
             self._follow(lease)
-        elif context.now < self._hold_until and not self._follower.leaving:
+        elif self._gives_way(lease):
             return
         elif context.now < min(context.left_out_until, lapses_at + context.timeout):
             return  # A host in quarantine leads only if no other will.
@@ -231,6 +237,13 @@ class Election:
             context.ask(ReadLog(), self._on_log)  # The run may have ended.
         else:
             self._write(lease)
+
+    def _gives_way(self, lease: Lease) -> bool:
+        """A hold ends early if nobody takes the lease, since no other side is alive then."""
+        context = self._context
+        is_old = self._reads >= READS_TO_TAKE and context.now >= self._seen_at + context.timeout / 3
+        is_unwanted = lease.released and is_old
+        return context.now < self._hold_until and not (is_unwanted or self._follower.leaving)
 
     def _lapse_time(self, lease: Lease) -> float:
         """A leader whose heartbeats and renewals have both stopped gets only the silence limit."""
@@ -371,4 +384,4 @@ class Election:
         if lease.holder != self._lease.holder:
             self._held_from = self._context.now
         if lease != self._lease:
-            self._lease, self._seen_at = lease, self._context.now
+            self._lease, self._seen_at, self._reads = lease, self._context.now, 0

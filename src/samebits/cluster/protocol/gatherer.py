@@ -135,7 +135,7 @@ class Gatherer:
                 return
         if len(pongs) < needed or (not resizing and len(pongs) < self._launched_and_not_barred()):
             patience = context.timeout
-        elif outnumbered:
+        elif outnumbered and not any(pong.fleet for pong in pongs):  # Those answer probes at once.
             patience = context.timeout / 3
         elif membership.absent:  # One that misses a takeover loses its shards.
             patience = context.late if self.fleet else 2 * context.beat
