@@ -28,8 +28,18 @@ def test_an_array_has_its_size_and_keeps_what_is_written(nbytes):
 
 def test_freed_pages_serve_a_similar_size():
     address = recycling.empty(SIZE).ctypes.data
-    assert recycling.empty(SIZE // 2).ctypes.data != address
+    assert recycling.empty(SIZE // 4).ctypes.data != address
     assert recycling.empty(SIZE - 1000).ctypes.data == address
+
+
+def test_an_array_takes_the_smallest_freed_room_that_holds_it():
+    arrays = [recycling.empty(size) for size in (SIZE // 4, SIZE // 2, SIZE)]
+    addresses = [each.ctypes.data for each in arrays]
+    while arrays:
+        del arrays[0]
+    arrays = [recycling.empty(SIZE // 3) for _ in range(3)]
+    assert [each.ctypes.data for each in arrays[:2]] == addresses[1:]
+    assert arrays[2].ctypes.data not in addresses
 
 
 @pytest.mark.parametrize("view", [lambda x: x[1:3].T, lambda x: x.data[1:3]])

@@ -17,6 +17,7 @@ from samebits.system import pages
 
 LEAST_BYTES = 1 << 20  # The allocator uses smaller ones again by itself.
 _SIZE_BITS = 4  # that count, so that similar sizes share their pages
+_TOO_LARGE = 4  # times an array's size, for a room to serve it
 
 
 class _Room(NamedTuple):
@@ -61,11 +62,14 @@ def array(shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
 
 
 def _take(size: int) -> _Room | None:
-    for room in reversed(list(_Freed.rooms)):
-        if room.size == size:
-            with suppress(KeyError):  # Another thread was quicker.
-                del _Freed.rooms[room]
-                return room
+    """The smallest that fits, since frames' sizes change by a third from one step to the next."""
+    fitting = [x for x in reversed(list(_Freed.rooms)) if size <= x.size < _TOO_LARGE * size]
+    for room in sorted(fitting, key=lambda room: room.size):
+        with suppress(KeyError, OSError):  # Another thread was quicker, or the kernel refuses.
+            del _Freed.rooms[room]
+            if room.size > size:  # This splits any huge page, so the kernel can take its rest.
+                room.mapping.madvise(mmap.MADV_FREE, room.start + size, room.size - size)
+            return room
     return None
 
 
