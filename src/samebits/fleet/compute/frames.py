@@ -1,8 +1,5 @@
 """Gathers the pieces that a TP group's ranks make of one frame."""
 
-import numpy as np
-
-from samebits.arithmetic.floats import Array
 from samebits.errors import Diverged
 from samebits.fleet import coding
 from samebits.fleet.compute.orders import Piece
@@ -13,14 +10,19 @@ from samebits.optim.state_shards import StateShard
 from samebits.system import recycling
 from samebits.system.ring import Ring
 
+MOST_UNUSED = 1 / 12  # of a payload's size. No budget counts that room.
+
 
 class PartialFrame:
-    """No frame exists until every row of its shard is in."""
+    """No frame exists until every row of its shard is in.
+
+    The first piece tells how large the payload will be, so codes are seldom copied a second time.
+    """
 
     def __init__(self, shard: StateShard) -> None:
-        self._shard, self._rows = shard, 0
+        self._shard, self._rows, self._nbytes = shard, 0, 0
         self._pieces: list[Piece] = []
-        self._codes: list[Array] = []
+        self._room = recycling.empty(0)
 
     @property
     def is_whole(self) -> bool:
@@ -31,13 +33,17 @@ class PartialFrame:
         self._pieces.append(piece)
         self._rows += piece.rows
         if piece.part:
-            self._codes.append(recycling.empty(piece.part.size))
-            ring.read_into(self._codes[-1])
+            if (end := self._nbytes + piece.part.size) > len(self._room):
+                to_come = end * (self._shard.shape[0] / self._rows - 1)
+                self._move_to(end + int(to_come * (1 + MOST_UNUSED / 2)))
+            ring.read_into(self._room[self._nbytes : end])
+            self._nbytes = end
 
     def finish(self, id: TryId, terms: tuple[Term, ...]) -> tuple[Frame, memoryview]:
         """The frame's checksum is taken before its pieces' are checked, so they leave no gap."""
-        joined = recycling.empty(sum(map(len, self._codes)))
-        payload = rest = np.concatenate([joined[:0], *self._codes], out=joined).data
+        if len(self._room) > self._nbytes * (1 + MOST_UNUSED):
+            self._move_to(self._nbytes)
+        payload = rest = self._room[: self._nbytes].data
         checksum, parts = coding.checksum(payload), []
         for piece in self._pieces:
             if piece.part:
@@ -46,6 +52,10 @@ class PartialFrame:
                 parts.append(piece.part)
         flags = quanta.merged([piece.flags for piece in self._pieces])
         return Frame(id, self._shard.number, terms, flags, tuple(parts), checksum), payload
+
+    def _move_to(self, nbytes: int) -> None:
+        codes, self._room = self._room[: self._nbytes], recycling.empty(nbytes)
+        self._room[: self._nbytes] = codes
 
     def _require_intact(self, piece: Piece, code: memoryview) -> None:
         if coding.checksum(code) != piece.checksum:
