@@ -434,6 +434,18 @@ def test_a_host_starts_its_requests_of_the_lowest_rank_first_whatever_their_peer
     assert started == [9, 1, 1, 2, 3, 4, 5]
 
 
+def test_unanswered_requests_of_a_higher_rank_hold_up_none_to_the_same_peer(fleet):
+    held = []
+    fleet.add("a")
+    fleet.add("b", on_request=lambda *request: held.append(request[1]))
+    fleet.introduce()
+    for rank in 5, 5, 1, 1:
+        fleet.ask("a", "b", b"%d" % rank, [bytes(peers.PEER_BYTES)], rank=rank)
+    fleet.loop.run(lambda: len(held) == 2)
+    fleet.ticks("a", 2)
+    assert sorted(held) == [b"1", b"5"]
+
+
 def test_room_goes_to_the_lowest_rank_and_a_request_without_any_holds_up_no_other(
     fleet, monkeypatch
 ):

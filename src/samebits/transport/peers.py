@@ -28,6 +28,7 @@ Answer = Callable[[bytes, Buffers], None]
 OnRequest = Callable[[str, bytes, memoryview, Answer], None]
 
 # A request may start while those that await an answer have fewer bytes: in all, and for its peer.
+# Those of a higher rank don't count for its peer.
 IN_FLIGHT_BYTES = 64 << 20
 PEER_BYTES = 16 << 20
 LEAST_REQUEST_BYTES = 16 << 10  # which limits their number too
@@ -173,8 +174,13 @@ class Peers:
     def _may_start(self, peer: _Peer) -> bool:
         if not peer.queue or peer.failed or self._closed:
             return False
-        full = peer.in_flight >= PEER_BYTES or self._in_flight >= IN_FLIGHT_BYTES
-        return not peer.queue[0].is_bulk or not (full or peer.unheard >= SILENT_TICKS)
+        if not (first := peer.queue[0]).is_bulk:
+            return True
+        if self._in_flight >= IN_FLIGHT_BYTES or peer.unheard >= SILENT_TICKS:
+            return False
+        if peer.in_flight < PEER_BYTES:
+            return True
+        return sum(x.cost for x in peer.started.values() if x.rank <= first.rank) < PEER_BYTES
 
     def _start_next(self, peer: _Peer) -> None:
         request = heapq.heappop(peer.queue)

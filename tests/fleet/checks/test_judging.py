@@ -6,6 +6,7 @@ import weakref
 from contextlib import ExitStack, closing
 from functools import partial
 from random import Random
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -132,6 +133,13 @@ def test_at_each_turn_every_host_judges_one_other(fleet_of):
             host.give(turn)
         fleet.loop.run(lambda turn=turn: len(fleet.passed) == 5 * turn)
         assert sorted(name for name, _ in fleet.asked) == list(fleet.hosts)
+
+
+def test_a_piece_waits_for_the_frames_of_every_step_that_may_be_open_at_its_turn(fleet_of):
+    host = fleet_of("a1 b1").hosts["a1"]
+    host.peers.request = Mock()
+    host.give(turn=5)
+    assert host.peers.request.call_args.kwargs["rank"] > 5 + 2
 
 
 def test_a_lone_host_judges_itself(fleet_of):

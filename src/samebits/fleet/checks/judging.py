@@ -33,6 +33,9 @@ Made = TypeVar("Made")
 
 DECISION = Kind("update", "decision")  # of the leader, whose payload is a conclusion's grounds
 ASK_ANOTHER_SECONDS = 1.0  # after which a decision goes to the next judge too
+# A leaf's pieces all go to one judge, just when a commit may wait for that leaf's last frames. So
+# they rank with the frames of a step so many after their turn, which also bounds their own wait.
+PIECES_WAIT_STEPS = 3
 TRIES = 3  # to reach a host that is to settle a difference
 
 
@@ -195,7 +198,14 @@ class Judging:
         header = msgpack.encode(case.request)
         is_urgent = case.request.kind == DECISION or case.request.role != "first"
         self._peers.request(
-            host.name, header, lambda: case.payload, case.nbytes, on_answer, on_failure, is_urgent
+            host.name,
+            header,
+            lambda: case.payload,
+            case.nbytes,
+            on_answer,
+            on_failure,
+            is_urgent,
+            rank=case.request.turn + PIECES_WAIT_STEPS,
         )
 
     def _redo(self, request: Judge, payload: memoryview) -> Judged:
