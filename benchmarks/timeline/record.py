@@ -27,6 +27,8 @@ class Recorder:
     def hear(self, table: m.Table) -> None:
         if table.commit:
             self._once("committed", table.commit.step)
+        if table.commit and table.commit.ahead:
+            self._once("ahead", table.commit.ahead.id.step)
         if table.decided:
             self._once("decided", table.decided.id.step)
         for save in table.saves or ():

@@ -26,9 +26,11 @@ class Timeline:
 
     def __init__(self, hosts: Sequence[Host], commits: dict[int, float]) -> None:
         self._hosts, self._commits = hosts, commits
-        # Only with the delay is a host ready for a step before the one before is committed.
-        ahead = (host.first("ready", x + 1) < at for host in hosts for x, at in commits.items())
-        self._delay = int(any(ahead))
+        # Only with the delay is a host ready for a step before the one before is decided.
+        decided = (
+            (y, x, min(at, y.first("decided", x))) for y in hosts for x, at in commits.items()
+        )
+        self._delay = int(any(host.first("ready", x + 1) < at for host, x, at in decided))
         self._results: dict[tuple[int, int], list[Leaf]] = defaultdict(list)
         self._last_claims: dict[int, float] = {}
         self._first_claims: dict[tuple[int, int], float] = {}
@@ -111,7 +113,8 @@ class Timeline:
             return "starting"
         if now >= host.life.warned and all(x.ended <= now for x in host.leaves):
             return "leaving"
-        unclaimed = [at for at in (step, step + 1) if now < self._last_claims.get(at, math.inf)]
+        known = (step, step + 1, step + 2)[: 2 + (host.first("ahead", step + 2) <= now)]
+        unclaimed = [at for at in known if now < self._last_claims.get(at, math.inf)]
         claimed = [x.step for x in host.leaves if x.began > now and _has_claim(host, x, now)]
         if not (wanted := claimed or unclaimed):
             return "waiting for the commit"

@@ -79,7 +79,7 @@ def fleet_step(config):
 
     def follow(host, table, real=HostProcess.follow):
         if table.commit:
-            steps = [each.id.step for each in table.commit.open]
+            steps = [each.id.step for each in table.commit.passes if not each.id.is_held_out]
             with Path(config).with_name("opened").open("a") as file:
                 facts = {"generation": table.serial.generation, "steps": steps}
                 file.write(json.dumps(who | facts) + "\n")

@@ -3,7 +3,7 @@
 import json
 from collections import Counter, defaultdict
 
-OPEN_STEPS = 2
+NAMED_STEPS = 3
 LOOKS = 10  # at a disk, in the second for which a new state waits for room
 GROWTH = {"kB": 3 << 10, "threads": 4, "files": 4}
 
@@ -63,7 +63,7 @@ def a_change_of_hosts_ends_no_process_of_another(history):
 
 
 def the_log_names_every_author(history):
-    """Invariant 3: a host that has gone stays named until both open steps are committed."""
+    """Invariant 3: a host that has gone stays named until all steps that it knew are committed."""
     step, owed, last = 0, {}, {"hosts": []}
     for generation, lineup, entry in lineups(history):
         where = f"entry {entry['index']}"
@@ -75,7 +75,7 @@ def the_log_names_every_author(history):
             step, owed, last = (entry["checkpoint"] or {"step": 0})["step"], {}, entry
         elif entry is lineup:
             # It may have gone while the last increment was on its way to the log.
-            owed |= dict.fromkeys(at_work(last) - at_work(entry), step - 1 + OPEN_STEPS)
+            owed |= dict.fromkeys(at_work(last) - at_work(entry), step - 1 + NAMED_STEPS)
             named, last = {host["name"] for host in entry["hosts"]}, entry
             if early := [name for name, due in owed.items() if step < due and name not in named]:
                 yield f"{where} drops {early} while their steps are open"

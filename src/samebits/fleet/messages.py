@@ -106,8 +106,9 @@ class Commit(Struct, frozen=True):
 
     The chain is empty until the initial state is saved. `states` has a hash of each shard's part of
     the digest, once the leader has seen those parts add up to the committed one.
-    A scored step's `held_out` pass opens once that step is prepared. It `goes_first` unless the
-    step has lost leaves since.
+    The first `open` step `is_computed` once it is decided, for as long as no total lacks a leaf.
+    Once it is prepared too, hosts begin its `held_out` pass, or else the step `ahead`, which its
+    commit would open. No frame of that one leaves a host until it is open.
     """
 
     step: int
@@ -115,11 +116,16 @@ class Commit(Struct, frozen=True):
     states: tuple[bytes, ...] = ()
     open: tuple[OpenStep, ...] = ()
     held_out: OpenStep | None = None
-    goes_first: bool = False
+    is_computed: bool = False
+    ahead: OpenStep | None = None
 
     @property
     def passes(self) -> tuple[OpenStep, ...]:
-        return (*self.open, self.held_out) if self.held_out else self.open
+        return (*self.open, *filter(None, (self.ahead, self.held_out)))
+
+    @property
+    def to_compute(self) -> tuple[OpenStep, ...]:
+        return self.passes[1:] if self.is_computed else self.passes
 
 
 class Decided(Struct, frozen=True):

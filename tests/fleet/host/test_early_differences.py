@@ -1,6 +1,7 @@
-"""Each prepared difference goes once to each running host, and not after its commit."""
+"""Each prepared difference goes once to each running host, and not once the table names it."""
 
 import pytest
+from msgspec.structs import replace
 
 from samebits.fleet.host.early_differences import EarlyDifferences
 from samebits.fleet.messages import (
@@ -26,8 +27,9 @@ def prepared(shard, *weights):
     return Prepared(shard, Serial(), TryId(5, b""), b"", Hashes(b"", weights))
 
 
+@pytest.mark.parametrize("is_ahead", [False, True])
 @pytest.mark.parametrize("delay", [0, 1])
-def test_a_difference_is_sent_once_and_only_until_its_commit(delay):
+def test_a_difference_is_sent_once_and_only_until_hosts_fetch_it(delay, is_ahead):
     requests, asked = FakeRequests(), []
 
     def ask_owner(request, reply):
@@ -45,5 +47,8 @@ def test_a_difference_is_sent_once_and_only_until_its_commit(delay):
     assert [each.host for each in sent] == ["me", "other"]
     assert {each.request for each in sent} == {EarlyDifference(0, b"old", b"new")}
     assert sent[0].payload() == [b"code"]
-    early.follow(ROSTER, commit, [])
+    if is_ahead:
+        early.follow(ROSTER, replace(commit, ahead=commit.open[0]), facts)
+    else:
+        early.follow(ROSTER, commit, [])
     assert sent[1].payload() is None

@@ -9,7 +9,7 @@ from samebits.errors import Unavailable
 from samebits.fleet.compute.orders import NO_LEAF
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.passes import LEAD_SECONDS, Passes
-from samebits.fleet.messages import Claim, LeafResult, OpenStep, Ownership, Serial, TryId
+from samebits.fleet.messages import Claim, Commit, LeafResult, OpenStep, Ownership, Serial, TryId
 from samebits.fleet.transfers import Frame, Term
 from samebits.optim.quanta import FIRST_TRY
 from samebits.system.spool import Spool
@@ -18,6 +18,7 @@ from tests.fleet.host.fakes import FakeLoop, FakeRequests, FakeThreads
 SHARDS, WATCHDOG = 10, 100.0
 RESULT = LeafResult(1.0, 1, {}, (), 1.0)
 OLDER, LATER, SECOND_TRY = TryId(1, b"a"), TryId(2, b"a"), TryId(1, b"b")
+AHEAD, OTHER_BITS = TryId(3, b"a"), TryId(3, b"b")
 
 
 class Scene:
@@ -26,15 +27,15 @@ class Scene:
     def __init__(self, memory=1000):
         self.loop, self.requests, self.running, self.checks = FakeLoop(), FakeRequests(), None, []
         self.abandon = self.hold = self.aim_at = self.end_reading = Mock()
-        outbox = Outbox(
+        self.outbox = outbox = Outbox(
             self.loop, self.requests, memory, Spool(0, 0), FakeThreads(self.loop), Mock()
         )
         outbox.follow((Ownership("a", Serial(1, 1)),) * SHARDS)
         infos = enumerate(SimpleNamespace(name=f"w{number // 2}") for number in range(SHARDS))
         shards = [SimpleNamespace(number=at, info=info, size=1, uses=(0,)) for at, info in infos]
-        self.read, self.hashed = set(), []
+        self.read, self.hashed, self.spot_checks = set(), [], Mock()
         self.passes = Passes(
-            shards, self, self, outbox, Mock(), WATCHDOG, Mock(), lambda: self.loop.now
+            shards, self, self, outbox, self.spot_checks, WATCHDOG, Mock(), lambda: self.loop.now
         )
 
     def free(self):
@@ -46,7 +47,7 @@ class Scene:
         return lambda: self.read
 
     def ready(self):
-        return 1, 2
+        return 1, 2, 3
 
     def begin_reading(self, step):
         return 0
@@ -55,9 +56,11 @@ class Scene:
         self.hashed.append(only)
         self.checks.append(then)
 
-    def claim(self, *claims, steps=(OLDER, LATER)):
-        opened = [OpenStep(id, FIRST_TRY, ()) for id in steps]
-        self.passes.follow(opened, [Claim(Serial(), *each) for each in claims])
+    def claim(self, *claims, steps=(OLDER, LATER), is_computed=False, ahead=None):
+        opened = tuple(OpenStep(id, FIRST_TRY, ()) for id in steps)
+        ahead = ahead and OpenStep(ahead, FIRST_TRY, ())
+        commit = Commit(0, (), open=opened, is_computed=is_computed or bool(ahead), ahead=ahead)
+        self.passes.follow(commit, [Claim(Serial(), *each) for each in claims])
 
     def give(self, shards):
         for shard in shards:
@@ -111,10 +114,47 @@ def test_a_second_try_drops_all_that_the_first_has_left():
     scene.claim((OLDER, 0), (OLDER, 1))
     scene.give(range(7))
     scene.claim((OLDER, 2), steps=(SECOND_TRY, LATER))
-    scene.abandon.assert_any_call(OLDER)
+    scene.abandon.assert_any_call(OLDER, only=0)
     scene.checks.pop()()
     scene.end(None)
     assert scene.sent() == [] and scene.passes.leaves() == () and not scene.running
+
+
+@pytest.mark.parametrize("opened", [AHEAD, OTHER_BITS])
+def test_frames_of_the_step_ahead_leave_only_once_that_very_try_is_open(opened):
+    scene = Scene()
+    scene.claim((AHEAD, 0), ahead=AHEAD)
+    scene.give(range(SHARDS))
+    scene.end()
+    scene.checks.pop(0)()
+    scene.claim(ahead=AHEAD)
+    assert scene.sent() == []
+    scene.claim(steps=(LATER, opened))
+    assert scene.sent() == list(range(5 if opened == AHEAD else 0))
+    scene.checks.pop()()
+    assert scene.sent() == list(range(5, SHARDS) if opened == AHEAD else ())
+
+
+def test_a_beaten_leaf_goes_on_until_the_step_ahead_needs_its_copy():
+    scene = Scene()
+    scene.claim((OLDER, 0), (OLDER, 1), (OLDER, 2))
+    scene.end()
+    scene.claim(is_computed=True)
+    assert [x.leaf for x in scene.passes.leaves()] == [0, 1]
+    assert (OLDER,) not in [each.args for each in scene.abandon.call_args_list]
+    scene.claim(ahead=AHEAD)
+    scene.abandon.assert_any_call(OLDER, only=1)
+    assert [x.leaf for x in scene.passes.leaves()] == [0], "an heir may need its frames"
+
+
+def test_a_step_ahead_that_is_called_off_leaves_the_outbox_to_the_lost_leaves():
+    scene = Scene(memory=4)
+    scene.claim((AHEAD, 0), ahead=AHEAD)
+    scene.give(range(SHARDS))
+    assert scene.outbox.is_full
+    scene.claim((OLDER, 1))
+    scene.end(None)
+    assert not scene.outbox.is_full and scene.running.id == OLDER
 
 
 def test_the_older_steps_leaf_goes_first_and_a_repeated_claim_runs_once():
@@ -182,6 +222,16 @@ def test_a_parcels_leaves_run_in_turn_and_count_together():
     ]
     scene.checks.pop()()
     assert [x.result for x in scene.passes.leaves()] == [RESULT] * 3 and not scene.running
+
+
+def test_a_steps_last_short_parcels_dont_draw_all_spot_checks_to_first_leaves(monkeypatch):
+    monkeypatch.setattr("random.randrange", lambda count: count // 2)
+    scene = Scene()
+    scene.claim((OLDER, 0, 4), (OLDER, 4), (LATER, 0))
+    while scene.running:
+        scene.end()
+    gives = [call.args[0] for call in scene.spot_checks.request.call_args_list]
+    assert gives == [False, False, True, True, False, True]
 
 
 def test_the_next_parcel_is_asked_for_only_near_the_last_leafs_end():

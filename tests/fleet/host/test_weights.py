@@ -66,6 +66,10 @@ class Scene:
         self.committed = step
         self.copies.follow((open_step(step + 1), open_step(step + 2)))
 
+    def compute(self):
+        """The next step is decided."""
+        self.copies.follow((open_step(self.committed + 2),), open_step(self.committed + 1))
+
     def ask(self, host, request, then, urgent):
         shard, step, since = request.shard, request.step, request.since
         if step <= self.committed or host in self.rebuilding:
@@ -136,6 +140,76 @@ def test_early_differences_wait_for_their_commit_and_then_need_no_fetch():
     scene.commit(1)
     scene.read(3)
     assert not scene.answers
+
+
+def test_a_copy_takes_early_differences_as_they_come_once_no_pass_reads_it():
+    scene = Scene(2, room=0)
+    scene.loop.run(10)
+    scene.answers.clear()
+    scene.compute()
+    for shard in range(SHARDS):
+        scene.send_early(shard, 3)
+    scene.loop.run()
+    assert scene.has(1, 3) and scene.has(0, 2) and scene.copies.ready() == (2,)
+    scene.commit(1)
+    assert scene.copies.begin_reading(3) == 1 and not scene.answers
+
+
+def test_early_differences_wait_for_a_beaten_leaf():
+    scene = Scene(2)
+    scene.loop.run(10)
+    copy = scene.read(1)
+    scene.compute()
+    for shard in range(SHARDS):
+        scene.send_early(shard, 3)
+    scene.loop.run(10)
+    assert scene.has(copy, 1)
+    scene.copies.end_reading(copy)
+    scene.loop.run()
+    assert scene.has(copy, 3)
+
+
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_copy_goes_back_to_a_computed_step_that_has_lost_leaves(copies):
+    scene = Scene(copies)
+    scene.loop.run(10)
+    scene.compute()
+    for shard in range(SHARDS // 2):
+        scene.send_early(shard, 3)
+    scene.loop.run(10)
+    scene.answers.clear()
+    scene.commit(0)
+    scene.loop.run(10)
+    scene.read(1)
+    assert scene.answers == Counter(difference=(copies - 1) * SHARDS // 2)
+
+
+def test_without_the_delay_the_only_copy_takes_early_differences_and_can_undo_them():
+    scene = Scene(1)
+    scene.copies.follow((open_step(1),))
+    scene.loop.run(10)
+    scene.answers.clear()
+    scene.copies.follow((), open_step(1))
+    for shard in range(SHARDS):
+        scene.send_early(shard, 2)
+    scene.loop.run(10)
+    assert scene.has(0, 2)
+    scene.copies.follow((open_step(1),))
+    scene.read(1)
+    assert not scene.answers
+
+
+def test_a_copy_with_a_lost_owners_wrong_weights_gets_those_of_its_heir():
+    scene = Scene(2)
+    scene.loop.run(10)
+    scene.compute()
+    old, wrong = reads(4, 2), reads(4, 77)
+    payload = bytearray().join(map(as_bytes, weight_coding.difference(old, wrong)))
+    scene.copies.keep(EarlyDifference(4, old.hash(), wrong.hash()), payload, "owner", bool)
+    scene.loop.run()
+    scene.commit(1)
+    scene.loop.run(10)
+    scene.read(3)
 
 
 def test_an_early_difference_that_is_lost_late_flipped_or_never_committed_does_no_harm():

@@ -50,6 +50,7 @@ class World:
         self.random, self.loss, self.spools = Random(seed), loss, spools
         self.now, self.shards = 0.0, shards_of(self.spec)
         self.hashes_of = partial(toy_hosts.hashes_of, open_steps=self.spec.open_steps)
+        self.commit_seconds = COMMIT_SECONDS
         self.squares = lambda shard: "1"
         self.hosts, self.members, self.heard = {}, {}, {}
         self.cuts, self.store, self.in_flight = set(), set(), []
@@ -144,7 +145,7 @@ class World:
         for name in [*silent, *table.released(self.now), *table.to_drop()]:
             if len(self.hosts) > 1 and self.members.pop(name, None):
                 self.note(f"{name} goes: {table.to_drop().get(name, '')}")
-                self.named[name] = self.step + self.spec.open_steps
+                self.named[name] = self.step + self.spec.open_steps + 1
                 self.kill(name)
         if self.leader not in self.hosts:
             return
@@ -172,7 +173,7 @@ class World:
         elif whole := table.take_whole_step(self._authors(), self.now):
             self._check(whole.record.step, whole.record.digest, whole.files)
             self._check_the_step(whole.record)
-            self.committing = self.now + COMMIT_SECONDS, whole.record
+            self.committing = self.now + self.commit_seconds, whole.record
         elif save := table.whole_save():
             self._check(*save)
             later = (each for each in self.chain if each.step > save.step)
@@ -193,7 +194,7 @@ class World:
         assert record.step == self.step + 1
         assert (record.tokens / 3, sum(record.rows)) == (self.leaves,) * 2, "each leaf counts once"
         assert abs(record.loss - (self.leaves + 1) / 6) < 1e-6
-        assert self.senders[record.step] <= set(self._authors()), "the log names every sender"
+        assert self.senders[record.step] <= set(self._authors()), "the log names all who began it"
         scores = record.eval_loss, record.metrics.get("eval/few/loss")
         is_scored = self.score_every and record.step % self.score_every == 0
         expected = (record.step + 4, record.step + 10.5) if is_scored else (None, None)
@@ -203,16 +204,22 @@ class World:
         )
 
 
-def storm(seed, seconds=150, score_every=0, delay=1, sums=0.0):
-    """Random faults, and then calm, in which the job must go on."""
+def storm(seed, seconds=150, score_every=0, delay=1, sums=0.0, is_ahead=False):
+    """Random faults, and then calm, in which the job must go on.
+
+    If it `is_ahead`, commits are slow, and some owners prepare wrong bits before they are lost.
+    """
     random = Random(seed)
     hosts, loss, spools = random.randint(2, 7), random.choice([0, 0.1]), random.random() < 0.7
     world = World(hosts, seed, loss, spools, score_every, delay, sums)
+    if is_ahead:
+        world.commit_seconds = random.choice([2, 6, 20])
     while world.now < seconds:
         world.run(random.choice([0.25, 1, 3, 8, 20]))
         names = list(world.hosts)
         name, other = random.choice(names), random.choice(names)
         kinds = ["join", "join", "kill", "half", "notice", "pause", "cut", "elect", "stick"]
+        kinds += ["err"] * 3 * is_ahead
         staying = [x for x in names if x != name and world.hosts[x].leaves_at == math.inf]
         kind = random.choice(kinds) if len(staying) > 1 else "join"
         world.note(f"{kind} {name} {other}")
@@ -234,6 +241,10 @@ def storm(seed, seconds=150, score_every=0, delay=1, sums=0.0):
                 world.elect()
             case "stick":
                 world.hosts[name].is_stuck = True
+            case "err":
+                world.hosts[name].is_wrong = True
+                world.run(random.choice([8, 20, 40]))
+                world.kill(name)
     world.join()
     world.join()
     world.run_to(world.step + 3, limit=900)

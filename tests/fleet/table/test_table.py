@@ -51,10 +51,10 @@ def test_storms_without_the_delay(first):
         storm(seed, score_every=seed % 3, delay=0)
 
 
-def test_without_the_delay_no_leaf_begins_before_the_last_steps_commit():
+def test_without_the_delay_no_leaf_begins_before_the_last_step_is_prepared():
     world = running(delay=0)
-    committed = {0: 0.0} | {record.step: at for at, record in world.commits}
-    assert all(at >= committed[id.step - 1] for at, id, _, _ in world.passes)
+    prepared = {0: 0.0} | {x.step: at - simulation.COMMIT_SECONDS for at, x in world.commits}
+    assert all(at >= prepared[id.step - 1] for at, id, _, _ in world.passes)
     tries = Counter(id.step for id in {each[1] for each in world.passes})
     assert [tries[step] for step in range(1, 5)] == [2, 1, 1, 1]
 

@@ -7,6 +7,7 @@ from functools import cache
 import numpy as np
 from blake3 import blake3
 from msgspec.msgpack import encode
+from msgspec.structs import replace
 
 from samebits.fleet import messages as m
 from samebits.results import metrics
@@ -16,6 +17,7 @@ from samebits.training.totals import named
 REBUILD_SECONDS, HANDOVER_SECONDS, UPDATE_SECONDS, SAVE_SECONDS = 6.0, 1.0, 1.0, 25.0
 STALL_SECONDS = 5.0
 REBUILDS_TAKE_FRAMES = True  # A real heir's link may have no room for them.
+WRONG = b"the hash of wrong weights"
 TERM_FLAGS = int(np.float32(1).view(np.int32))
 
 
@@ -46,6 +48,7 @@ class Owned:
     totals: dict = field(default_factory=dict)  # each try's leaves
     prepared: m.Decided | None = None
     preparing: m.Decided | None = None
+    wrong: set = field(default_factory=set)  # the steps for which it prepared other bits
     saves: dict = field(default_factory=dict)  # when each will be written
 
 
@@ -63,9 +66,10 @@ class ToyHost:
         self.blocked_since = {}
         self.leaves_at, self.wakes_at = math.inf, 0.0
         self.update_seconds, self.is_stuck = UPDATE_SECONDS, False
+        self.is_wrong = False  # It then prepares other bits, and never gets them stored.
         self.frame_seconds, self.arrivals = 0.0, {}  # Its link takes frames in turn.
         self.reports = self.moves = 0
-        self._first_said = {}
+        self._first_said, self._wrong_tries = {}, set()
         self._has_weights_at = world.now + 3
 
     @property
@@ -79,11 +83,11 @@ class ToyHost:
     @property
     def ready(self):
         """A host without a spool has no room for differences either."""
-        if self.world.now < self._has_weights_at:
+        if self.world.now < self._has_weights_at or not (commit := self.table.commit):
             return ()
-        steps, commit = [id.step for id in self.passes], self.table.commit
-        if commit and commit.held_out and not self.spools:
-            return (steps[-1 if commit.goes_first else 0],)
+        steps = [each.id.step for each in commit.to_compute]
+        if commit.held_out and not self.spools:
+            return (steps[-1 if commit.is_computed else 0],)
         return tuple(steps)
 
     def on_table(self, table):
@@ -101,15 +105,30 @@ class ToyHost:
                 self.world.acquisitions.append((now, shard, self.name, owner.donor))
             if owner.donor != self.name:
                 self.given_up.pop(shard, None)
+        self._end_passes()
+        self._wrong_tries.update(id for id, x in self.passes.items() if WRONG in x.weights)
         for claim in self.table.claims:
             begins = max([now, *(ends for ends, _ in self.leaves.values())])
             seconds = self.leaf_seconds / (3 if claim.id.is_held_out else 1)
             assert claim.count == 1 or (self.has_sum and not claim.id.is_held_out)
             self._take(claim.id, claim.leaves, begins + claim.count * seconds)
             self.world.passes += [(now, claim.id, leaf, self.name) for leaf in claim.leaves]
-        self.leaves = {key: leaf for key, leaf in self.leaves.items() if key[0] in self.passes}
+            self.world.senders.setdefault(claim.id.step, set()).add(self.name)
+        self._end_passes()
         if table.is_leaving:
             self._cut_short()
+
+    def _end_passes(self):
+        """A computed step's frames are kept for heirs, and its beaten leaves go on for a while."""
+        commit, now = self.table.commit, self.world.now
+        wanted = (
+            {x.id for x in (commit.to_compute if commit.ahead else commit.passes)} if commit else ()
+        )
+        self.leaves = {
+            (id, leaf): (ends, got)
+            for (id, leaf), (ends, got) in self.leaves.items()
+            if id in wanted or (id in self.open and ends <= now)
+        }
 
     def _take(self, id, leaves, ends):
         keys = [(id, leaf) for leaf in leaves]
@@ -175,7 +194,8 @@ class ToyHost:
             is_right = read == tuple(masters_of(shard, step) for shard in range(len(read)))
             total = metrics.of_rows(np.float32([is_right * (step + leaf)]), np.ones(1, int))
             return m.LeafResult(0.0, 0, named([("loss", total)]), (), self.leaf_seconds / 3)
-        return self._result(leaf)
+        result = self._result(leaf)
+        return replace(result, loss=-1.0) if id in self._wrong_tries else result
 
     def _result(self, leaf):
         return m.LeafResult(leaf + 1.0, 3, {}, (), self.leaf_seconds)
@@ -186,7 +206,7 @@ class ToyHost:
     def _deliver(self):
         world, blocked = self.world, set()
         for (id, leaf), (ends, got) in self.leaves.items():
-            has_frames = ends <= world.now and not id.is_held_out
+            has_frames = ends <= world.now and id in self.open
             for shard, owner in enumerate(self.table.roster.owners if has_frames else ()):
                 if got.get(shard) == owner.tenure or (shard in got and not self.spools):
                     continue
@@ -212,7 +232,6 @@ class ToyHost:
             total.update(leaves)
         elif not total.issuperset(leaves):
             self.misfits.update((id, x) for x in leaves if self.parcels[id, x] is leaves)
-        self.world.senders.setdefault(id.step, set()).add(self.name)
 
     def _own(self, shard, owned):
         world, table = self.world, self.table
@@ -236,6 +255,8 @@ class ToyHost:
         decided = table.decided
         if decided and decided != owned.preparing and self._is_whole(owned, decided.id):
             owned.preparing, owned.busy_until = decided, world.now + self.update_seconds
+            if self.is_wrong:
+                owned.wrong.add(decided.id.step)
 
     def _is_whole(self, owned, id):
         return owned.step == id.step - 1 and len(owned.totals.get(id, ())) == self.world.leaves
@@ -251,10 +272,13 @@ class ToyHost:
                 yield m.Summed(*about, id, self.world.squares(shard), 1.0, 0.5, TERM_FLAGS)
         if (decided := owned.prepared) and self._is_whole(owned, decided.id):
             step = decided.id.step
-            self.world.store.add(file := file_of(shard, step, generation, has_sums=True))
-            yield m.Stored(*about, decided.id, (file,), decided.hash)
-            masters = self.world.masters_of(shard, step) if decided.is_scored else b""
             hashes = self.world.hashes_of(shard, step)
+            if step in owned.wrong:
+                hashes = m.Hashes(hashes.digest[::-1], (*hashes.weights[:-1], WRONG))
+            else:
+                self.world.store.add(file := file_of(shard, step, generation, has_sums=True))
+                yield m.Stored(*about, decided.id, (file,), decided.hash)
+            masters = self.world.masters_of(shard, step) if decided.is_scored else b""
             yield m.Prepared(*about, decided.id, decided.hash, hashes, masters)
         for save in self.table.saves or ():
             if owned.saves.get(save.step, math.inf) <= self.world.now:

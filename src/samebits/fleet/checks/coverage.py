@@ -11,6 +11,7 @@ from samebits.trust.faults import STEPS_REMEMBERED
 from samebits.trust.sweeps import Coverage
 
 MOST_BATCHES = 2  # that await their judges, which bounds the memory that pieces take
+STEPS_AHEAD = 2  # of its turn, for which a call may be
 IDLE_STEPS = 3  # without a leaf, after which a rank asks for one
 
 
@@ -59,9 +60,9 @@ class ProcessChecks:
         oldest = turn - STEPS_REMEMBERED
         for kind in [each for each in self._due if self._called[each] < oldest]:
             del self._due[kind]
-            self.lapsed = max(self.lapsed, self._called.pop(kind) + 1)
+            self.lapsed = max(self.lapsed, self._called.pop(kind) + STEPS_AHEAD)
         if self._worked < oldest:
-            self.lapsed = max(self.lapsed, self._worked + 1)
+            self.lapsed = max(self.lapsed, self._worked + STEPS_AHEAD)
             self.others = turn
 
     def wanted(self) -> list[Kind]:

@@ -1,7 +1,7 @@
 """An owner sends each difference as soon as it is prepared, while other shards are still updated.
 
-Hosts only keep the bytes, and apply them once a commit names their hash. One that lacks a
-difference by then fetches it, so nothing here is ever sent again.
+No pass reads them until the table names their hash. A host that lacks a difference by then fetches
+it, so nothing here is sent after that, or ever sent again.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -39,11 +39,12 @@ class EarlyDifferences:
     ) -> None:
         self._requests, self._ask_owner = requests, ask_owner
         self._hosts: Sequence[str] = ()
-        self._prepared: dict[int, Prepared] = {}  # by shard, until its commit
+        self._prepared: dict[int, Prepared] = {}  # by shard, until the table names its hash
 
     def follow(self, roster: Roster, commit: Commit, facts: Iterable[Fact]) -> None:
         self._hosts = roster.judges  # Other members are still starting, and would seem cut off.
         before = self._prepared
+        facts = () if commit.ahead else facts
         self._prepared = {fact.shard: fact for fact in facts if isinstance(fact, Prepared)}
         for shard, fact in self._prepared.items():
             if fact == before.get(shard) or not commit.open or fact.id != commit.open[0].id:

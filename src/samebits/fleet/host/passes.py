@@ -3,6 +3,7 @@
 A flipped bit in a working copy would spoil frames, and nothing can take a frame out of a total.
 So frames and results wait until the copy that they read has been hashed again.
 A parcel's first and last checks hash all of it, and any between only what was read meanwhile.
+Frames of the step ahead also wait for the commit that opens it.
 """
 
 import math
@@ -18,7 +19,7 @@ from samebits.fleet.compute.orders import NO_LEAF
 from samebits.fleet.compute.replicas import Replicas
 from samebits.fleet.host.outbox import Outbox, Parcel
 from samebits.fleet.host.weights import WorkingCopies
-from samebits.fleet.messages import Claim, Leaf, LeafResult, OpenStep, TryId
+from samebits.fleet.messages import Claim, Commit, Leaf, LeafResult, OpenStep, TryId
 from samebits.fleet.transfers import Frame
 from samebits.optim.state_shards import StateShard
 from samebits.system.loop import Callback
@@ -42,6 +43,7 @@ class _Pass:
     made: int = 0  # values, in frames
     unchecked: int = 0  # values, in frames that no check has begun for
     checked: int = 0  # frames, for which one has
+    sound: int = 0  # frames, for which one has ended
     newly_read: Callable[[], set[str]] = set
     is_checking: bool = False
     results: dict[int, LeafResult] = field(default_factory=dict)  # of the leaves so far
@@ -75,6 +77,7 @@ class Passes:
         self._watchdog = watchdog
         self._values = sum(shard.size * len(shard.uses) for shard in shards)
         self._open: dict[TryId, OpenStep] = {}  # the older first
+        self._ahead: TryId | None = None
         self._awaited: int | None = None  # the step whose leaves the leader would give out next
         self._passes: dict[tuple[TryId, int], _Pass] = {}
         self._waiting: list[_Pass] = []
@@ -82,26 +85,23 @@ class Passes:
         self._leaf_seconds: dict[bool, float] = {}  # of the last leaf, by `is_held_out`
         self.moves, self._looked_at = 0, clock()
 
-    def follow(
-        self,
-        steps: Sequence[OpenStep],
-        claims: Sequence[Claim],
-        is_scoring: bool = False,
-        wanted: int = 0,
-    ) -> None:
-        """It awaits any `wanted` step, or else the first, or the last if it `is_scoring`."""
-        before, self._open = self._open, {each.id: each for each in steps}
-        self._awaited = steps[-1 if is_scoring else 0].id.step if steps else None
-        if any(each.id.step == wanted for each in steps):
-            self._awaited = wanted
-        for id in before.keys() - self._open.keys():
-            self._replicas.abandon(id)
-        for key in [key for key in self._passes if key[0] not in self._open]:
-            closed = self._passes.pop(key)
-            closed.closed_at = self._clock()
-            self._outbox.discard(closed.parcel)
+    def follow(self, commit: Commit, claims: Sequence[Claim], wanted: int = 0) -> None:
+        """It awaits a held-out pass that is due, or any `wanted` step, or else the first."""
+        self._open = {each.id: each for each in commit.passes}
+        self._ahead = commit.ahead.id if commit.ahead else None
+        steps = {each.id: each.id.step for each in commit.to_compute}
+        if commit.held_out:
+            wanted = commit.held_out.id.step if commit.is_computed else 0
+        self._awaited = wanted if wanted in steps.values() else next(iter(steps.values()), None)
+        for key, each in list(self._passes.items()):
+            # A beaten leaf is a free check of the one that counted, until its copy is needed.
+            goes_on = each.has_ended or (each in self._running and not commit.ahead)
+            if key[0] in steps or (key[0] in self._open and goes_on):
+                self._release(each)
+            else:
+                self._close(self._passes.pop(key))
         for claim in claims:
-            if claim.id in self._open:
+            if claim.id in steps:
                 self._take(claim)
         waiting = (each for each in self._waiting if not each.parcel.is_discarded)
         self._waiting = sorted(waiting, key=lambda each: abs(each.step))
@@ -190,6 +190,14 @@ class Passes:
         if new.leaves:
             self._waiting.append(new)
 
+    def _close(self, each: _Pass) -> None:
+        each.closed_at = self._clock()
+        self._drop(each)
+
+    def _release(self, each: _Pass) -> None:
+        if each.parcel.id != self._ahead:
+            self._outbox.release(each.parcel, each.sound)
+
     def _drop(self, lost: _Pass) -> None:
         """Its leaves are computed again from their start, so the rest of its pass is of no use."""
         if lost in self._running and not lost.parcel.is_discarded:
@@ -203,8 +211,12 @@ class Passes:
     def _begin(self, each: _Pass, copy: int) -> None:
         self._waiting.remove(each)
         self._running.add(each)
-        # Or a step's checks would all fall on a first leaf, whose kernels add to no sum.
-        each.copy, each.gives_from = copy, random.randrange(len(each.leaves))
+        # Or a step's checks would all fall on a first leaf, whose kernels add to no sum. It is
+        # drawn once for a try, since a round of checks may begin among its last, short parcels.
+        same = (x for x in self._passes.values() if x.parcel.id == each.parcel.id)
+        drawn = (x.gives_from for x in same if x.copy is not None)
+        each.gives_from = next(drawn, random.randrange(len(each.leaves)))
+        each.copy = copy
         self._run_a_leaf(each)
 
     def _run_a_leaf(self, each: _Pass) -> None:
@@ -273,8 +285,8 @@ class Passes:
         each.unchecked, each.checked, each.is_checking = 0, frames, True
 
         def on_checked() -> None:
-            each.is_checking = False
-            self._outbox.release(each.parcel, frames)
+            each.is_checking, each.sound = False, max(each.sound, frames)
+            self._release(each)
             if has_ended:
                 each.is_checked = True
                 self._changed()

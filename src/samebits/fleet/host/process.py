@@ -158,9 +158,9 @@ class HostProcess:
         if roster and commit:
             self._checks.follow(self._table)
             self._owner.follow(self._table)
-            self._copies.follow(commit.passes)
-            wanted = 0 if commit.held_out else table.wanted_step
-            self._passes.follow(commit.passes, self._table.claims, commit.goes_first, wanted)
+            computed = commit.open[0] if commit.is_computed and not commit.ahead else None
+            self._copies.follow(commit.to_compute, computed)
+            self._passes.follow(commit, self._table.claims, table.wanted_step)
         self._replicas.keep_going(bool(self._table.has_leaves_left))
         if table.is_leaving:
             self._passes.cut_short()

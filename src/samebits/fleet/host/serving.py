@@ -46,7 +46,7 @@ class WeightServer:
             self._difference(_Way(new.step + 1, new.step, after.hash), before, after)
 
     def serve(self, request: FetchWeights, states: Sequence[State], reply: Reply) -> None:
-        """Of what the prepared state alone has, only its masters are read before the commit."""
+        """A prepared state is among the `states`, for its held-out pass and the step ahead."""
         step, since = request.step, request.since
         fitting = (x for x in _versions(step, states) if request.hash in (x.hash, b""))
         if not (new := next(fitting, None)):

@@ -3,12 +3,13 @@
 Two open steps use two copies in turn. With one copy, the difference between them waits in the
 spool, and is applied or undone between leaves. Every version's hash is checked.
 A held-out pass is followed as another open step, whose weights are one more difference away.
+A copy that no step needs any more takes the owners' early differences as they come.
 """
 
 import random
 import weakref
 from collections import deque
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -17,7 +18,7 @@ import numpy as np
 from samebits.errors import Diverged
 from samebits.fleet import weight_coding
 from samebits.fleet.compute.memory import Copy
-from samebits.fleet.host.fetches import Fetches
+from samebits.fleet.host.fetches import WINDOW_BYTES, Fetches
 from samebits.fleet.host.routes import Fetched, Route, routes
 from samebits.fleet.host.threads import Threads
 from samebits.fleet.messages import OpenStep
@@ -30,7 +31,7 @@ from samebits.system.spool import Bytes, Lost, Spool, Spooled
 
 MOST_MISSES = 6  # in a row, for one shard
 SERVED_BYTES = 128 << 20  # and one more answer, that a host copies in other owners' place
-_KNOWN_STEPS = 4
+_KNOWN_STEPS = 3
 _CHECK_BYTES = 64 << 20  # that one thread hashes at a time
 
 Reply = Callable[[Answer, Sequence[Buffer]], None]
@@ -44,10 +45,10 @@ class _Shard:
     rows: list[Rows]  # in each copy
     held: list[bytes | None]
     fetched: list[Fetched] = field(default_factory=list)
-    early: Fetched | None = None  # which may lead to what the next commit names
+    early: bytes | None = None  # the version that its owner has prepared
     is_busy: bool = False
     is_fetching: bool = False
-    after_fetch: Callback | None = None  # for when its payload is used or spooled
+    when_used: list[Callback] = field(default_factory=list)  # or spooled: all that is `fetched`
     misses: int = 0
 
 
@@ -80,29 +81,30 @@ class WorkingCopies:
         self._shuffled = random.sample(self._shards, len(shards))  # or all would ask one owner
         self._uses = [_CopyUse() for _ in copies]
         self._open: tuple[OpenStep, ...] = ()
+        self._computed: OpenStep | None = None
         self._known = deque[OpenStep](maxlen=_KNOWN_STEPS)  # the latest first
         self._unreachable: dict[int, set[int]] = {}  # each open step's shards
         self._has_room = True  # to fetch ahead
         self._served: dict[object, int] = {}  # the bytes of each answer that is on its way
+        self._early_bytes = 0  # that wait for a thread
         self.moves = 0
 
-    def follow(self, steps: tuple[OpenStep, ...]) -> None:
-        if [(x.id.step, x.weights) for x in steps] == [(x.id.step, x.weights) for x in self._open]:
+    def follow(self, steps: tuple[OpenStep, ...], computed: OpenStep | None = None) -> None:
+        """A step that is `computed` needs no copy. It may again, so any way back to it is kept."""
+        if (_versions(steps), computed) == (_versions(self._open), self._computed):
             return
         goals = {use.goal.id.step for use in self._uses if use.goal}
-        self._open, self._has_room = steps, True
-        self._known = deque(reversed([*reversed(self._known), *steps][-_KNOWN_STEPS:]))
+        self._open, self._computed, self._has_room = steps, computed, True
+        older = (each for each in self._known if _versions([each])[0] not in _versions(steps))
+        self._known = deque([*reversed(steps), *older][:_KNOWN_STEPS])
         self._unreachable = {each.id.step: set(range(len(self._shards))) for each in steps}
         for use in self._uses:
             use.goal = None
         # One copy stays with its step while that is open, and otherwise goes to the older.
         for each in sorted(steps, key=lambda each: (each.id.step in goals, -abs(each.id.step))):
             self._uses[self._copy_for(each.id.step)].goal = each
-        is_scoring = any(each.id.is_held_out for each in steps)  # so the commit is yet to come
-        for shard in self._shards:
-            if shard.early and (not is_scoring or self._is_read(shard, shard.early)):
-                shard.fetched.append(shard.early)
-                shard.early = None
+        for shard in () if computed else self._shards:
+            shard.early = None
         self._fetches.give_up_waiting()
         self._advance_all()
 
@@ -128,7 +130,7 @@ class WorkingCopies:
     def end_reading(self, copy: int) -> None:
         use = self._uses[copy]
         use.readers -= 1
-        if not use.readers and use.behind:
+        if not use.readers and (use.behind or not use.goal):
             self._advance_all()
 
     def check(self, copy: int, then: Callback, only: Collection[int] | None = None) -> None:
@@ -155,19 +157,23 @@ class WorkingCopies:
             self._threads.run(partial(_check, batch, copy), on_checked)
 
     def keep(self, sent: EarlyDifference, payload: Bytes, source: str, then: Callback) -> None:
-        """If the spool has room."""
-        shard = self._shards[sent.shard]
+        """Calls `then` once there is room for more. If the spool has none, it may be dropped."""
+        shard, nbytes = self._shards[sent.shard], len(payload)
 
-        def on_put(spooled: Spooled | None) -> None:
+        def when_used() -> None:
+            self._early_bytes -= nbytes
+
+        self._early_bytes += nbytes
+        shard.when_used.append(when_used)
+        if self._early_bytes > WINDOW_BYTES:
+            shard.when_used.append(then)
+        else:
             then()
-            fetched = Fetched(sent.old, sent.new, spooled, source) if spooled else None
-            if fetched and self._is_read(shard, fetched):
-                shard.fetched.append(fetched)
-                self._advance(shard)
-            else:
-                shard.early = fetched
-
-        self._threads.run(partial(self._spool.put, payload), on_put)
+        if all(each.weights[sent.shard] != sent.new for each in self._open):
+            shard.early = sent.new
+        shard.fetched.append(Fetched(sent.old, sent.new, payload, source))
+        self.moves += 1
+        self._advance(shard)
 
     def serve(self, request: FetchWeights, reply: Reply) -> bool:
         """In an owner's place, if it can. The rows may move meanwhile, which their hash shows."""
@@ -202,9 +208,6 @@ class WorkingCopies:
             self._threads.run(partial(answer, key), lambda answered: reply(*answered))
         return bool(fetched or new in rows)
 
-    def _is_read(self, shard: _Shard, fetched: Fetched) -> bool:
-        return any(each.weights[shard.of.number] == fetched.new for each in self._open)
-
     def _copy_for(self, step: int) -> int:
         return step % len(self._uses)
 
@@ -230,8 +233,12 @@ class WorkingCopies:
             if base := min(bases, key=lambda x: _distance(x, each, number), default=None):
                 nearest[step] = base
         ways = {step: found[self._copy_for(step)][x.weights[number]] for step, x in nearest.items()}
-        shard.fetched = list({fetched for way in ways.values() for fetched, _ in way.moves})
+        shard.fetched = self._worth_keeping(shard, ways.values(), found)
         for copy, use in enumerate(self._uses):
+            early = shard.early if self._is_free(copy) else None
+            if early and early != shard.held[copy] and early in found[copy]:
+                self._move(shard, copy, found[copy][early], early)
+                return
             if use.goal and not use.readers and (way := ways.get(step := use.goal.id.step)):
                 is_goal = number not in self._unreachable[step]
                 if way.moves or (is_goal and way.start != copy):
@@ -240,11 +247,26 @@ class WorkingCopies:
         if loose := [x for x in shard.fetched if not isinstance(x.payload, Spooled)]:
             self._put_by(shard, loose[0])
             return
-        if after_fetch := shard.after_fetch:
-            shard.after_fetch = None
-            after_fetch()
+        while shard.when_used:
+            shard.when_used.pop()()
         if not shard.is_fetching:
             self._fetch(shard, nearest)
+
+    def _is_free(self, copy: int) -> bool:
+        use = self._uses[copy]
+        return bool(self._computed) and not (use.goal or use.readers)
+
+    def _worth_keeping(
+        self, shard: _Shard, ways: Iterable[Route], found: Sequence[dict[bytes, Route]]
+    ) -> list[Fetched]:
+        """What is on those ways to the open steps, leads back, or is early and not yet applied."""
+        ways = list(ways)
+        if computed := self._computed:
+            reachable = found[self._copy_for(computed.id.step)]
+            ways += filter(None, [reachable.get(computed.weights[shard.of.number])])
+        needed = {fetched for way in ways for fetched, _ in way.moves}
+        awaited = None if shard.early in shard.held else shard.early
+        return [each for each in shard.fetched if each in needed or each.new == awaited]
 
     def _note(self, lacking: set[int], shard: int, is_lacking: bool) -> None:
         if is_lacking:
@@ -276,7 +298,8 @@ class WorkingCopies:
         got: tuple[str, Weights, Bytes] | None,
         done: Callback,
     ) -> None:
-        shard.is_fetching, shard.after_fetch = False, done
+        shard.is_fetching = False
+        shard.when_used.append(done)
         if got:
             source, answer, payload = got
             shard.fetched.append(
@@ -325,7 +348,7 @@ class WorkingCopies:
                 f"This host got weights of {shard.of.info.name} from {sources}, but "
                 f"{shard.misses} times they hadn't the committed hash. Nothing was trained on them."
             )
-        shard.fetched = []
+        shard.fetched, shard.early = [], None
         if not self._uses[route.start].readers:
             shard.held[route.start] = None
 
@@ -334,6 +357,10 @@ def _rows(shard: StateShard, copy: Copy) -> Rows:
     quanta = copy.quanta.get(shard.info.name)
     weights = copy.weights[shard.info.name][shard.rows]
     return Rows(weights, None if quanta is None else quanta[shard.rows])
+
+
+def _versions(steps: Iterable[OpenStep]) -> list[tuple[int, tuple[bytes, ...]]]:
+    return [(each.id.step, each.weights) for each in steps]
 
 
 def _distance(base: OpenStep, wanted: OpenStep, shard: int) -> tuple[bool, int, bool]:

@@ -87,8 +87,11 @@ class Steps:
             states = known.states if known.step == step else ()
             still_open = tuple(latest[each] for each in sorted(latest))
             self.commit = replace(self.commit, states=self.commit.states or states, open=still_open)
-            if known.step == step and not self.commit.held_out:
-                self.commit = replace(self.commit, held_out=known.held_out)
+            if known.step == step:
+                held_out = self.commit.held_out or known.held_out
+                is_computed = self.commit.is_computed or known.is_computed
+                self.commit = replace(self.commit, held_out=held_out, is_computed=is_computed)
+            self._keep_ahead(self.commit.ahead, known.ahead)
 
     def vouch(self, shards: Sequence[Hashes]) -> None:
         """Takes every owner's hashes of the committed step, if they add up to its digest."""
@@ -134,6 +137,25 @@ class Steps:
         self.commit = replace(self.commit, held_out=OpenStep(id, quanta.FIRST_TRY, masters, rows))
         return id
 
+    def note_leaves(self, are_in: bool) -> None:
+        """Takes whether every total of the next step has every leaf.
+
+        If not, an owner was lost, and hosts must turn from the step ahead to that one again.
+        """
+        commit = self.commit
+        if are_in and self.decided:
+            self.commit = replace(commit, is_computed=True)
+        elif commit.is_computed and not are_in:
+            self.commit = replace(commit, is_computed=False, ahead=None)
+
+    def look_ahead(self, prepared: Sequence[Hashes], last_step: int) -> None:
+        """Names the try that the commit of these hashes would open, up to `last_step`."""
+        _, *still_open = self.commit.open
+        *kept, newest = self._tries_after(self.commit.step + 1, prepared) or [None]
+        is_wanted = newest and kept == still_open and newest.id.step <= last_step
+        if self.commit.is_computed:
+            self.commit = replace(self.commit, ahead=newest if is_wanted else None)
+
     def require_same_sums(self, summed: Sequence[Summed]) -> None:
         """An heir adds a shard's total again, and must get what the decision was taken from."""
         for each, before in zip(summed, self._decided_from, strict=True):
@@ -146,17 +168,29 @@ class Steps:
     def _open_after(
         self, step: int, chain: tuple[Checkpoint, ...], shards: Sequence[Hashes]
     ) -> None:
+        if step != self.commit.step:
+            self.commit = replace(self.commit, held_out=None, is_computed=False)
+        states = tuple(hashes.of_state(each.digest) for each in shards)
+        opened = self._tries_after(step, shards)
+        self.commit = replace(self.commit, step=step, chain=chain, states=states, open=opened)
+        self._keep_ahead(self.commit.ahead)
+        self.digest, self.is_vouched = digest_of(shards), True
+
+    def _keep_ahead(self, *tries: OpenStep | None) -> None:
+        """The first of these that follows the open steps. One that is open now keeps its name."""
+        last = self.commit.open[-1].id.step if self.commit.open else self.commit.step
+        following = (each for each in tries if each and each.id.step == last + 1)
+        self.commit = replace(self.commit, ahead=next(following, None))
+
+    def _tries_after(self, step: int, shards: Sequence[Hashes]) -> tuple[OpenStep, ...]:
         """A step that is open already keeps its try, unless its weights were others."""
         opened = []
         for later in range(min(self._spec.open_steps, self._spec.train.steps - step)):
             number, weights = step + 1 + later, tuple(each.weights[later] for each in shards)
-            same = (x for x in self.commit.open if (x.id.step, x.weights) == (number, weights))
+            same = (x for x in self.commit.passes if (x.id.step, x.weights) == (number, weights))
             first = quanta.first_try(self._spec, number)
             opened.append(next(same, None) or self._try(number, first, weights))
-        states = tuple(hashes.of_state(each.digest) for each in shards)
-        held_out = self.commit.held_out if step == self.commit.step else None
-        self.commit = Commit(step, chain, states, tuple(opened), held_out)
-        self.digest, self.is_vouched = digest_of(shards), True
+        return tuple(opened)
 
     def _try(self, step: int, attempt: quanta.Try, weights: tuple[bytes, ...]) -> OpenStep:
         return OpenStep(

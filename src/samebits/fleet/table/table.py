@@ -193,14 +193,10 @@ class FleetTable:
                 self._advance_the_step(now)
         except SamebitsError as error:
             self.failure = error
+        last = self._last_to_give_out()
+        self._look_ahead(last)
         if self._leaves.tries.keys() != {each.id for each in self._steps.commit.passes}:
             self._note_leaves(now)
-        last = self.until
-        if self.step == 0 and quanta.measures(self._spec, 2):  # Step 1 then changes its quanta.
-            last = min(last, 1)
-        if self._is_scored(self.step + 1):  # The held-out pass would wait behind later leaves.
-            last = min(last, self.step + 1)
-        self._order_the_passes()
         self._leaves.give_out(self._hosts.values(), last, now)
         self._leaves.give_spares(self._hosts.values(), last, now)
         self._wanted_step = self._leaves.wanted_step(self._hosts.values(), last, now)
@@ -361,6 +357,9 @@ class FleetTable:
         owners = enumerate(self._owners.of)
         if any(owner.donor or not self._status.has_state(shard) for shard, owner in owners):
             self._leaves.put_off(now)
+        if ahead := self._steps.commit.ahead:  # Its frames wait for the commit.
+            leaves = self._leaves.tries[ahead.id]
+            leaves.due_from |= dict.fromkeys(leaves.results, now)
 
     def _is_scored(self, step: int) -> bool:
         return self._scoring.is_due(self._spec, step)
@@ -370,12 +369,23 @@ class FleetTable:
             return len(held_out.leaves(self._spec.graph, step.rows))
         return self._spec.leaves(step.id.step)
 
-    def _order_the_passes(self) -> None:
-        """A host without room for differences is ready for one pass only, and must know which."""
-        steps = self._steps
-        if steps.commit.held_out and steps.next:
-            lacking = list(self._leaves.tries[steps.next.id].lacking())
-            steps.commit = replace(steps.commit, goes_first=not lacking)
+    def _last_to_give_out(self) -> int:
+        """A held-out pass would wait behind later leaves."""
+        if self.step == 0 and quanta.measures(self._spec, 2):  # Step 1 then changes its quanta.
+            return min(self.until, 1)
+        steps = range(self.step + 1, self.step + 1 + self._spec.open_steps)
+        return min([self.until, *filter(self._is_scored, steps)])
+
+    def _look_ahead(self, last_step: int) -> None:
+        """A step that is being committed needs no more leaves, whichever owner is lost."""
+        steps, hashes = self._steps, self._committing
+        leaves = self._leaves.tries.get(steps.next.id) if steps.next else None
+        steps.note_leaves(bool(hashes or (leaves and next(leaves.lacking(), None) is None)))
+        if not hashes and (decided := steps.decided):
+            prepared = _all(self._status.prepared(x, decided) for x in range(len(self._shards)))
+            hashes = [each.hashes for each in prepared or ()]
+        if hashes:
+            steps.look_ahead(hashes, last_step)
 
     def _advance_the_step(self, now: float) -> None:
         steps, self._whole = self._steps, None

@@ -77,7 +77,7 @@ def test_a_leaver_hands_over_every_shard(role):
     assert len(evened) == len(set(evened)), "and move no shard twice"
 
 
-def test_a_lost_host_is_an_author_of_both_steps_that_were_open():
+def test_a_lost_host_is_an_author_of_both_open_steps_and_the_step_ahead():
     """Trap 5: a wrong joiner must void its steps, and so must a host that has just gone."""
     world = training(3)
     joiner, joined = Host(world, joining=True), world.promises.step
@@ -88,7 +88,7 @@ def test_a_lost_host_is_an_author_of_both_steps_that_were_open():
     go_on(world, 5)
     state = state_of(world)
     steps = [step for step in range(1, state.step + 1) if joiner.address in authors_of(state, step)]
-    assert joined < steps[0] <= joined + 2 and steps[-1] == lost + 2
+    assert joined < steps[0] <= joined + 2 and steps[-1] == lost + 3
 
 
 def test_more_than_half_are_lost_and_the_rest_keep_their_processes():

@@ -43,7 +43,7 @@ def a_lost_host_is_forgotten_a_step_early(patch):
         return real(table, [*dict.fromkeys([*names, *(name for name, _ in results)])], now)
 
     patch(FleetTable, "take_whole_step", take_whole_step)
-    patch(members, "OPEN_STEPS", 1)
+    patch(members, "NAMED_STEPS", 2)
 
 
 def a_step_is_applied_before_its_commit(patch):

@@ -97,7 +97,8 @@ def test_a_leaving_leader_that_has_lost_its_processes_holds_up_no_step():
     go_on(world, 3)
     with_leaves_of(world.hosts, 1.0)
     go_on(world, 1)
-    world.run(0.8)  # The step is about to close.
+    table = world.leader.agent._election.leader._monitor.tracker.table
+    world.run(5, lambda: table.step == max(world.promises.reached) and table.is_closing)
     schedules.kill_rank(world, leader := world.leader)
     world.run(0.1)
     leader.terminate()

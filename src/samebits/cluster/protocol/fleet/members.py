@@ -1,7 +1,7 @@
 """The hosts that the log names in a fleet, and the entries that change them.
 
-A host is named before it gets any work. It stays named, with no address, until both steps that were
-open when it went are committed, since any total of those may have its frames.
+A host is named before it gets any work. It stays named, with no address, until every step that it
+may have begun is committed: the two that were open when it went, and the step ahead.
 """
 
 from collections.abc import Collection, Sequence
@@ -22,6 +22,7 @@ from samebits.trust.authors import with_authors
 from samebits.trust.faults import share_cores
 
 OPEN_STEPS = 2
+NAMED_STEPS = OPEN_STEPS + 1
 
 
 @dataclass
@@ -51,7 +52,7 @@ class FleetMembers:
         self._named: dict[str, Stay] = {}
         for at, peer in enumerate(plan.hosts):
             shape, threads = shapes[at] if shapes else None, plan.layout["threads"][at]
-            stay = Stay(peer, plan.ranks[at], threads, shape, last_step=plan.step + OPEN_STEPS)
+            stay = Stay(peer, plan.ranks[at], threads, shape, last_step=plan.step + NAMED_STEPS)
             self._named[peer.name] = stay
         self.working = {name: stay for name, stay in self._named.items() if stay.peer.address}
         if not all(map(self._is_new, self.working)):  # At a start, all are equal.
@@ -115,7 +116,7 @@ class FleetMembers:
 
     def drop(self, name: str, step: int, was_idle: bool = False) -> None:
         """`step` is the last that is committed."""
-        self.working.pop(name).last_step = step if was_idle else step + OPEN_STEPS
+        self.working.pop(name).last_step = step if was_idle else step + NAMED_STEPS
         if name in self._membership.members:
             self._membership.tell(name, m.Dropped())
 
