@@ -28,6 +28,9 @@ from samebits.zero.buckets import local_shape
 from samebits.zero.integer import terms
 from samebits.zero.integer.coding import AT_ONCE, Encoder
 
+# Each piece costs the rank and its gatherer about 0.4 ms. A usual one fits half of a ring.
+PIECE_VALUES = 3 * AT_ONCE
+
 
 class _Slice(NamedTuple):
     """One rank's rows of a parameter, from the `first` on, and all the parameter's `shards`."""
@@ -164,7 +167,7 @@ class Stream:
 
     def _send_dense(self, use: int, rows: slice, sums: Array, flags: Array) -> None:
         own = self._slices[use]
-        at_once = own.rows_in(AT_ONCE)
+        at_once = own.rows_in(PIECE_VALUES)
         for shard, first, last in own.by_shard(rows):
             for start in range(first, last, at_once):
                 stop = min(start + at_once, last)
