@@ -62,8 +62,8 @@ class Owner:
         self._reads_at_once = 0
         self._workers = workers = Workers(loop, threads, fail, enter)
         workers.matrices.limit, for_lanes = lanes_for(job.spec, threads, memory_bytes)
-        if for_lanes:  # They can use every core, but beside the passes they get only half.
-            workers.matrices.on_busy = pause_passes
+        if for_lanes:  # Their tiles can use every core, but beside the passes they get only half.
+            workers.cores.on_busy = pause_passes
         self.memory = memory = Memory(memory_bytes - for_lanes, job.spec.open_steps)
         updater = Updater(workers, memory)
         self._shared = Shared(
