@@ -13,7 +13,10 @@ from tests.store.servers import minio, s3_url  # noqa: F401
 from tests.test_docs import blocks, run
 
 # Leaves of 32 tokens would be too quick for the fleet's step.
-SITE = "from samebits.fleet import choice\nchoice.SLOW_LEAF_FLOPS = choice.FLOPS_A_VALUE = 0\n"
+SITE = """from samebits.fleet import choice
+choice.SLOW_LEAF_FLOPS = choice.FLOPS_A_VALUE = 0
+choice.DRILL_VALUES = choice.DRILL_LEAF_FLOPS = float("inf")
+"""
 SMALLER = {"seq": 32, "steps": 3, "batch": 2, "warmup": 1, "decay": 1, "keep_every": 2}
 
 

@@ -1,11 +1,13 @@
 """Which jobs take the fleet's step."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from samebits import Optimizer
 from samebits.cluster.host import planner
 from samebits.config import Checkpoints, LayoutWishes, Settings, Trace
+from samebits.errors import Unavailable
 from samebits.fleet import choice
 from samebits.job import load
 from samebits.layout.layout import HostShape
@@ -89,5 +91,74 @@ def test_only_slow_leaves_of_many_tokens_on_several_hosts_pay(monkeypatch):
 def test_a_trace_keeps_a_job_in_lockstep_only_until_it_is_past(tiny_jobs, monkeypatch, trace, last):
     monkeypatch.setattr(planner, "host_shapes", list)
     plans = planner.Planner(a_job(), None, lambda: Settings(trace=trace), tuple)
-    assert plans.why_not([HOST, HOST], last - 1) == "it has trace.first"
-    assert plans.why_not([HOST, HOST], last) is None
+    assert plans.why_not([HOST, HOST], last - 1, False) == "it has trace.first"
+    assert plans.why_not([HOST, HOST], last, False) is None
+
+
+def text_job(folder, model, seq, keys=(), document=24, length=None):
+    """Packed documents of one size, or with a `length` rows that have so many targets."""
+    places = np.arange(4 * seq + 1)
+    np.save(folder / "tokens.npy", (places % document).astype(np.uint16))
+    np.save(folder / "mask.npy", (places - 1) % seq < (length or seq))
+    data = 'mask = "mask.npy"' if length else "documents = 0"
+    (folder / "job.toml").write_text(
+        f'model = {{kind = "llama", vocab = 256, {model}}}\n'
+        f'data = {{files = "tokens.npy", seq = {seq}, {data}}}\n'
+        'train = {steps = 2, batch = 4, precision = "int8", gradients = "integer", delay = 1}\n'
+        'optimizer = {kind = "muon"}\n'
+    )
+    return load(folder / "job.toml", keys)[0]
+
+
+EXPERTS = (
+    "dim = 128, layers = 16, heads = 2, ffn = 64, experts = {count = 32, choices = 2, ffn = 128}"
+)
+DENSE = "dim = 256, layers = 24, heads = 4, ffn = 768"
+
+
+@pytest.mark.slow
+def test_many_small_experts_on_packed_rows_are_faster_in_lockstep(tmp_path):
+    why = choice.why_not(text_job(tmp_path, EXPERTS, 16384), Settings(), [HOST, HOST], False)
+    assert why.endswith("times as long on it as in lockstep")
+
+
+@pytest.mark.parametrize(("length", "is_served"), [(32768, True), (300, False)])
+def test_padding_that_passes_skip_hides_no_overhead(tmp_path, length, is_served):
+    job = text_job(tmp_path, DENSE, 32768, length=length)
+    assert serves(job, 2 * [HostShape(2, 2, 64 << 30)]) == is_served
+
+
+@pytest.mark.parametrize("length", [None, 500])
+def test_a_small_model_with_long_rows_of_little_work_is_a_drill(tmp_path, length):
+    assert serves(
+        text_job(tmp_path, "dim = 48, layers = 2, heads = 2, ffn = 64", 65536, length=length)
+    )
+
+
+def test_a_run_that_has_the_step_keeps_it_where_a_new_one_would_not_get_it(tmp_path, monkeypatch):
+    job, hosts = text_job(tmp_path, DENSE, 32768, length=32768), 2 * [HostShape(2, 2, 64 << 30)]
+
+    def served(ratio):
+        monkeypatch.setattr(choice, "_over_lockstep", lambda *_: ratio)
+        return [not choice.why_not(job, Settings(), hosts, True, was) for was in (False, True)]
+
+    assert served(1.0) == [True, True] and served(2.0) == [False, False]
+    assert served(1.1 * choice.TIE) == [False, True]
+
+
+def test_the_leaders_processor_has_no_say(tmp_path, monkeypatch):
+    job, reasons = text_job(tmp_path, DENSE, 32768, length=300), set()
+    for isa in "avx2", "amx":
+        monkeypatch.setattr("samebits.arithmetic.kernels.instruction_sets", lambda isa=isa: [isa])
+        reasons.add(choice.why_not(job, Settings(), 2 * [HostShape(2, 2, 64 << 30)], False))
+    assert len(reasons) == 1 and None not in reasons
+
+
+def test_data_that_the_leader_cannot_read_is_left_to_the_ranks(tmp_path, monkeypatch):
+    def read(indices):
+        raise Unavailable("The bucket doesn't answer.")
+
+    job = text_job(tmp_path, DENSE, 32768)
+    monkeypatch.setattr(job.data, "read", read)
+    why = choice.why_not(job, Settings(), 2 * [HostShape(2, 2, 64 << 30)], False)
+    assert why == "its leader can't read the data"

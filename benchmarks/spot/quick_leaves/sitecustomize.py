@@ -1,4 +1,4 @@
-"""With this folder on PYTHONPATH, jobs with quick leaves take the fleet's step too.
+"""With this folder on PYTHONPATH, jobs take the fleet's step even if lockstep is faster.
 
 The benchmark's hosts have only one core, so their leaves are smaller than a real host's.
 """
@@ -9,3 +9,4 @@ if find_spec("samebits.fleet"):  # Earlier releases have no such step.
     from samebits.fleet import choice
 
     choice.SLOW_LEAF_FLOPS = 0
+    choice.DRILL_VALUES = choice.DRILL_LEAF_FLOPS = float("inf")

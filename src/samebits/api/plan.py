@@ -5,7 +5,7 @@ Layout, memory, traffic and balance are the trainer's own. Times are projections
 
 import math
 from collections.abc import Mapping
-from functools import partial
+from functools import cache, partial
 from itertools import pairwise
 from os import PathLike
 from typing import Annotated
@@ -46,7 +46,7 @@ from samebits.planning.costs import (
     slowdown,
 )
 from samebits.planning.moves import Earlier
-from samebits.planning.packing import as_packed
+from samebits.planning.packing import as_computed
 from samebits.planning.placing import place
 from samebits.planning.remedies import MOST_HOSTS, MOST_RANKS, remedy
 from samebits.planning.steps import expected_step
@@ -141,13 +141,16 @@ def plan(
     gflops = rates.core_gflops or usual_gflops(spec.train.precision, wishes.isa)
     rates = replace(rates, core_gflops=gflops, link_gbit=link or USUAL_LINK_GBIT)
     settings = replace(settings, layout=wishes)
-    priced = as_packed(spec, job.data)
+    priced = cache(partial(as_computed, spec, job.data))
 
-    def situation(shapes: list[HostShape], earlier: Earlier | None = None) -> Situation:
-        if not (why := choice.why_not(job, settings, shapes, has_checkpoint=False)):
-            return _as_a_fleet(spec, priced, wishes, shapes, rates)
+    def situation(shapes: list[HostShape], before: Situation | None = None) -> Situation:
+        was_a_fleet = bool(before and not before.why_no_fleet)
+        if not (why := choice.why_not(job, settings, shapes, False, was_a_fleet)):
+            return _as_a_fleet(spec, priced(False), wishes, shapes, rates)
+        earlier = Earlier(before.layout, tuple(range(len(shapes)))) if before else None
         layout = place(job, spec, shapes, wishes, resizing=bool(earlier), earlier=earlier)
-        return replace(_situation(spec, priced, layout, shapes, rates), why_no_fleet=why)
+        found = _situation(spec, priced(bool(layout.stages)), layout, shapes, rates)
+        return replace(found, why_no_fleet=why)
 
     try:
         now = situation(shapes)
@@ -156,7 +159,7 @@ def plan(
     after_loss: Situation | str | None = None
     if hosts > 1:
         try:
-            after_loss = situation(shapes[:-1], Earlier(now.layout, tuple(range(hosts - 1))))
+            after_loss = situation(shapes[:-1], now)
         except Refused as refusal:
             after_loss = str(refusal)
     counts = (preemptions,) if preemptions else PREEMPTIONS_A_DAY

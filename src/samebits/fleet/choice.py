@@ -8,13 +8,18 @@ from functools import cache
 from msgspec.structs import replace
 
 from samebits.config import LayoutWishes, Settings
-from samebits.errors import NoMemory
+from samebits.errors import NoMemory, Refused, SamebitsError
+from samebits.fleet import projection
 from samebits.fleet.choose_shape import choose_shape
 from samebits.fleet.shape import Shape
 from samebits.job import Job
 from samebits.job.step_rows import RowReader
 from samebits.layout.layout import HostShape
 from samebits.optim.state_shards import shards_of
+from samebits.planning import ranking
+from samebits.planning.choose import choose_layout, outgrows_hosts
+from samebits.planning.costs import CostModel
+from samebits.planning.packing import as_computed
 from samebits.spec import Spec
 
 FEWEST_HOSTS = 2  # A lone host has no change to outlive.
@@ -23,20 +28,66 @@ FLOPS_A_VALUE = 6000  # of a leaf, for each value that it streams. Coding then a
 # For a host in a step, without the delay. With less, the wait for each commit costs more than
 # restarts would. See journal/fleet-without-the-delay.md.
 SLOW_LEAVES_A_STEP = 16
+# The most that the fleet's step may be expected to take, over lockstep. A run that has it keeps it
+# for longer, so that a few hosts more or fewer change nothing. See journal/choosing-the-step.md.
+TIE, TIE_ONCE_TAKEN = 1.3, 1.5
+# A small model whose long rows are nearly all skipped is a drill for faults, so speed is no matter.
+DRILL_VALUES, DRILL_LEAF_FLOPS = 1 << 24, 1.25e11
 ON_THE_FLEETS_STEP = ", on the fleet's step"  # after a layout's description
 LEAST_SHARE = 256  # A joiner must hold one part in so many of the state, or one shard.
 _MEMORY_BITS = 7  # that count of a host's memory, so that hosts of one kind get one shape
 
 
 def why_not(
-    job: Job, settings: Settings, hosts: Sequence[HostShape], has_checkpoint: bool
+    job: Job,
+    settings: Settings,
+    hosts: Sequence[HostShape],
+    has_checkpoint: bool,
+    was_a_fleet: bool = False,
 ) -> str | None:
     """What keeps the job from the fleet's step on these hosts, if anything does."""
     if obstacles := list(obstacles_of(job.draft, settings, hosts, has_checkpoint)):
         return ", and ".join(obstacles)
-    if 2 * sum(map(bool, shapes_for(job.draft, hosts, settings.layout))) <= len(hosts):
+    shapes = shapes_for(job.draft, hosts, settings.layout)
+    fitting = [(host, shape) for host, shape in zip(hosts, shapes, strict=True) if shape]
+    if 2 * len(fitting) <= len(hosts):
         return "half of the hosts or more lack the memory for the whole model"
-    return "its dataset class has a fingerprint" if RowReader(job).is_stated else None
+    if RowReader(job).is_stated:
+        return "its dataset class has a fingerprint"
+    if outgrows_hosts(job.draft, hosts):
+        return None
+    try:
+        priced = as_computed(job.draft, job.data)
+    except SamebitsError:  # The ranks will report that, or wait for it to pass.
+        return "its leader can't read the data"
+    leaf_flops = priced.graph.flops * priced.graph.leaf_rows
+    if _values(priced) <= DRILL_VALUES and leaf_flops <= DRILL_LEAF_FLOPS:
+        return None
+    ratio = _over_lockstep(job.draft, priced, settings.layout, fitting)
+    if ratio > (TIE_ONCE_TAKEN if was_a_fleet else TIE):
+        return f"a calm step should take {ratio:.2f} times as long on it as in lockstep"
+    return None
+
+
+def _over_lockstep(
+    spec: Spec, priced: Spec, wishes: LayoutWishes, fleet: Sequence[tuple[HostShape, Shape]]
+) -> float:
+    """A calm step's time over lockstep's, or 0 if that would spread a replica over hosts.
+
+    Both are `plan`'s estimates, at rates that are the same on every machine.
+    """
+    hosts = [host for host, _ in fleet]
+    try:
+        layout = choose_layout(spec, hosts, replace(wishes, stages=1))
+    except Refused:
+        return 0.0
+    if not all(map(layout.groups_fit_on, range(len(hosts)))):
+        return 0.0
+    usual, shape = sorted(fleet, key=lambda x: (x[0].cores, x[0].memory))[len(fleet) // 2]
+    gflops = [ranking.usual_core_flops(spec.graph) / 1e9 * x.cores / usual.cores for x in hosts]
+    byte = 1 / ranking.link_bytes(wishes.link_gbit)
+    step = projection.expected_step(priced, shape, usual.cores, gflops, byte, spec.graph.leaves)
+    return step.total / ranking.simulated_seconds(CostModel(priced, layout), wishes.link_gbit)
 
 
 def shapes_for(
@@ -93,7 +144,10 @@ def obstacles_of(
         yield "it has trace.first"
     # A leaf's whole gradient may be coded and sent alone, so its passes must take much longer.
     # Quicker leaves were slower than lockstep even in parcels. See journal/fleet-parcels.md.
-    values = sum(info.real_size for info in spec.graph.parameters if info.trainable)
-    least = max(SLOW_LEAF_FLOPS, FLOPS_A_VALUE * values)
+    least = max(SLOW_LEAF_FLOPS, FLOPS_A_VALUE * _values(spec))
     if (rows := math.ceil(least / max(spec.graph.flops, 1))) > spec.graph.leaf_rows:
         yield f"its leaves are too quick without longer rows or train.leaf_rows = {rows:,}"
+
+
+def _values(spec: Spec) -> int:
+    return sum(info.real_size for info in spec.graph.parameters if info.trainable)

@@ -180,7 +180,7 @@ def _fitting(
     would otherwise not fit, or only with TP across hosts, or more slowly with hosts left out."""
     found, misfits = None, len(tried)
     shapes = _shapes_for_stages(spec.graph, hosts, wishes, earlier)
-    needs_stages = (wishes.stages or 1) > 1 or (shapes and _outgrows_hosts(spec, hosts))
+    needs_stages = (wishes.stages or 1) > 1 or (shapes and outgrows_hosts(spec, hosts))
     for ties in () if needs_stages else _ranked(spec, hosts, wishes, resizing):
         fits = [_fit(CostModel(spec, layout), seconds, hosts) for layout, seconds in ties]
         if fitting := [fit for fit in fits if fit.room >= 0]:
@@ -210,7 +210,7 @@ def _beats_stages(whole: CostModel, staged: CostModel, link_gbit: float | None) 
     return is_local and simulated_seconds(whole, link_gbit) < simulated_seconds(staged, link_gbit)
 
 
-def _outgrows_hosts(spec: Spec, hosts: Sequence[HostShape]) -> bool:
+def outgrows_hosts(spec: Spec, hosts: Sequence[HostShape]) -> bool:
     """Whether the weights and their integer sums alone fit on no host, at any TP degree."""
     infos, tp = spec.graph.parameters, max(spec.graph.degrees)
     whole = bytes_of_copies(infos, spec.train.delay) + summed_bytes(infos)

@@ -68,7 +68,7 @@ def rough_seconds(
     seconds *= slowdown(layout, min(cores))
     # Transfers hide behind one pass only: the last backward, and the next step's first forward.
     # They are capped, or on a link that is the limit every layout would tie.
-    transfer = least_traffic(spec, len(cores)) / _link_bytes(link_gbit)
+    transfer = least_traffic(spec, len(cores)) / link_bytes(link_gbit)
     return seconds + max(0, min(transfer, seconds) - seconds / passes)
 
 
@@ -77,10 +77,10 @@ def simulated_seconds(costs: CostModel, link_gbit: float | None) -> float:
     graph, layout = costs.spec.graph, costs.layout
     leaf = leaf_seconds(graph, layout, usual_core_flops(graph))
     paces = tuple(leaf * slowdown(layout, threads) for threads in layout.threads)
-    speeds = Speeds(paces, 1 / _link_bytes(link_gbit))
+    speeds = Speeds(paces, 1 / link_bytes(link_gbit))
     cores = max(layout.ranks) * max(layout.threads)
     return expected_step(costs, speeds, JITTER, cores, graph.leaves).total
 
 
-def _link_bytes(link_gbit: float | None) -> float:
+def link_bytes(link_gbit: float | None) -> float:
     return LINK_BYTES if link_gbit is None else link_gbit * 1e9 / 8

@@ -38,7 +38,7 @@ class ToyPlanner:
         self.too_small = set()
         self.shape = Shape()
 
-    def why_not(self, hosts, has_checkpoint):
+    def why_not(self, hosts, saved, was_a_fleet):
         return None
 
     def spec(self):

@@ -91,7 +91,8 @@ def _as_a_fleet(
     """On those hosts that have the memory, or why the job isn't to take the fleet's step."""
     if not (planner := setup.fleet_planner):
         return ""
-    if why := planner.why_not(hosts, checkpoint.step if checkpoint else 0):
+    was_a_fleet = bool(state.current and state.current.fleet)
+    if why := planner.why_not(hosts, checkpoint.step if checkpoint else 0, was_a_fleet):
         return why
     if checkpoint and not chain_of(state, checkpoint):
         return "the log doesn't list all parts of its checkpoint"
