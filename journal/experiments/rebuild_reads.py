@@ -127,7 +127,9 @@ def main(kind, steps, share, megabytes=180):
     files.StoredBlock.is_intact = lambda *_: True
     cores, workers = threading.Lock(), Workers(Loop(), 8, print)
     workers.matrices.limit = 5
-    memory = SimpleNamespace(empty=lambda n, *_: pages.zeros(n), is_a_file=lambda _: False)
+    memory = SimpleNamespace(
+        empty=pages.zeros, for_rebuilding=pages.zeros, is_a_file=lambda _: False
+    )
     rebuilder = acquire.Rebuilder(job, store, workers, Updater(workers, memory), memory)
     rebuilder._go_forward = go_forward
     chain = acquire.Chain(job, store, list(manifests))

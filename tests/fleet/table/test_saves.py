@@ -43,3 +43,13 @@ def test_a_save_goes_on_if_a_whole_step_is_held_back_for_it(monkeypatch):
     world.table.take_whole_step = lambda *_: None
     world.run(60)
     assert world.table._whole and not waits(world)
+
+
+def test_a_save_waits_while_any_owner_uploads_the_steps_sums(monkeypatch):
+    world = saving(monkeypatch)
+    for host in world.hosts.values():  # They store their sums only with their updates.
+        host.update_seconds = 20.0
+    while not world.table._steps.decided:
+        world.run(TICK)
+    world.run(10)
+    assert waits(world) and not world.table.is_near_a_commit

@@ -119,13 +119,15 @@ class StoreClient:
                 return self._append(entry) if self._log.state.entries == slot else None
             case requests.LookAhead(slot):
                 return self._look_ahead() if self._log.state.entries == slot else None
-            case requests.WriteManifest(manifest):
+            case requests.WriteManifest(manifest, checks_chain):
                 if manifest.chain and manifest.is_by_checksum:
                     require_every_sum(self._decoded_spec, manifest)
                 description = self._log.self_description()
                 return write_manifest(
-                    self._store, manifest, self._blocks, description, self._scrubber
+                    self._store, manifest, self._blocks, description, self._scrubber, checks_chain
                 )
+            case requests.CheckAhead(chain):
+                self._scrubber.require_chain(chain)
             case requests.CheckChain(increment):
                 try:
                     self._scrubber.require_files(read_manifest(self._store, increment))

@@ -12,6 +12,8 @@ from samebits.store.log.parts import Checkpoint, Place
 from samebits.trust.spans import without
 from samebits.trust.unproven import unproven_gaps
 
+CHECK_LENGTHS = 3
+
 
 class LogWriter:
     """Every entry goes into the slot after the last one that this leader has seen.
@@ -25,6 +27,8 @@ class LogWriter:
         self.state = RunState()
         self.busy = self.closed = self.collection_due = False
         self.collection_began = 0.0
+        self.checked: tuple[Checkpoint, ...] = ()  # the chain of the last check ahead
+        self._checked_until = 0.0  # while that stands for a commit's own
         self._retired: frozenset[str] | None = frozenset()  # None stands for all there ever were
 
     def append(
@@ -49,6 +53,20 @@ class LogWriter:
 
         self.ask(requests.LookAhead(self.state.entries), found)
 
+    def check_ahead(self, chain: tuple[Checkpoint, ...]) -> None:
+        """Checks a chain just before a commit on it. Any failure is left for that to find.
+
+        A file can be lost during any check, so one counts for a few times its own length.
+        """
+        context, began = self._context, self._context.now
+
+        def checked(failure: m.Failure | None) -> None:
+            if not failure:
+                self._checked_until = context.now + CHECK_LENGTHS * (context.now - began)
+
+        self.checked, self._checked_until = chain, 0.0
+        self.ask(requests.CheckAhead(chain), checked)
+
     def start_run(self, then: Callable[[], None]) -> None:
         self._write(requests.StartRun(), then, self._fenced)
 
@@ -72,7 +90,7 @@ class LogWriter:
                 return
             match protocol.send(result):
                 case Manifest() as checked:
-                    self.ask(requests.WriteManifest(checked), proceed)
+                    self._write_manifest(checked, proceed)
                 case RunState():
                     self.collect_later(all_retired=final)
                 case Saved() as entry:
@@ -81,6 +99,20 @@ class LogWriter:
                     self.propose(retired, go_on, afresh=go_on)
 
         proceed(None)
+
+    def _write_manifest(self, manifest: Manifest, then: Then) -> None:
+        """If a check ahead grows old during the writes, they are repeated with a check."""
+
+        def needs_check() -> bool:
+            return manifest.chain != self.checked or self._context.now >= self._checked_until
+
+        def written(result: Checkpoint | m.Failure) -> None:
+            if not request.checks_chain and needs_check():
+                self._write_manifest(manifest, then)
+            else:
+                then(result)
+
+        self.ask(request := requests.WriteManifest(manifest, needs_check()), written)
 
     def keep_recheck(
         self,

@@ -123,6 +123,13 @@ class WriteManifest(Request, frozen=True):
     """
 
     manifest: Manifest
+    checks_chain: bool = True
+
+
+class CheckAhead(Request, frozen=True):
+    """Checks the chain on which an increment is about to be built. Answers with any failure."""
+
+    chain: tuple[Checkpoint, ...]
 
 
 class CheckChain(Request, frozen=True):

@@ -48,8 +48,12 @@ class Saves:
         if are_of(self._generation, written.files):
             self._files.setdefault(written.step, {}).setdefault(written.shard, written.files)
 
-    def make_way(self, updating: int, done: int, rebuilding: int, now: float) -> None:
-        """Given how many owners are at each of those.
+    @property
+    def is_near_a_commit(self) -> bool:
+        return self._commit_by is not None
+
+    def make_way(self, updating: int, done: int, at_the_store: int, now: float) -> None:
+        """Given how many owners are at each of those. The last store sums, or read a chain.
 
         Saves wait once half are done, so that their open uploads have ended by the commit.
         """
@@ -57,7 +61,7 @@ class Saves:
             self._commit_by = None
         elif updating or self._commit_by is None:
             self._commit_by = now + COMMIT_SECONDS
-        self._wait = bool(rebuilding) or now < (self._commit_by or now)
+        self._wait = bool(at_the_store) or now < (self._commit_by or now)
 
     def wanted(self) -> tuple[Save, ...]:
         return tuple(Save(step, self._missing(step), self._wait) for step in self._digests)

@@ -1,6 +1,6 @@
 """How far each shard has got. Reports bring only the facts that changed, so this adds them up."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple, TypeVar
 
 from samebits.fleet import hashes
@@ -22,6 +22,7 @@ class Work(NamedTuple):
     Of those that have all that a decided step needs, some are still `updating` and the rest `done`.
     Others are `acquiring` a state, or `summing`, which includes applying the last commit. Of the
     former, some are `rebuilding`, and the rest are `handing_over` together with their donors.
+    Some of those that are updating are also still `storing` the step's sums.
     `totals` has, for each owner, a bit for each leaf of the next step that all its totals have.
     """
 
@@ -33,6 +34,7 @@ class Work(NamedTuple):
     rebuilding: set[str]
     handing_over: set[str]
     totals: dict[str, int]
+    storing: Collection[str] = ()
 
 
 class Status:
@@ -108,7 +110,7 @@ class Status:
         count = self._spec.leaves(self._steps.next.id.step) if self._steps.next else 0
         owing = {owners[shard].host for save in saves for shard in save.missing}
         acquiring, summing, waiting, updating = (set[str]() for _ in range(4))
-        rebuilding, handing_over = set(), set()
+        rebuilding, handing_over, storing = set(), set(), set()
         totals: dict[str, int] = {}
         for shard, owner in enumerate(owners):
             added = self._unsummed(shard)
@@ -125,12 +127,15 @@ class Status:
                 (summing if added.bit_count() == count else waiting).add(owner.host)
             elif decided and not self.ready(shard, decided):
                 updating.add(owner.host)
+                if self._shards[shard].uses and not self.of_try(m.Stored, shard, decided.id):
+                    storing.add(owner.host)
         owing |= acquiring | summing | updating
         waiting |= acquiring | summing
         done = totals.keys() - waiting - updating if decided else set()
         updating -= waiting
         summing -= acquiring
-        return Work(owing, updating, done, acquiring, summing, rebuilding, handing_over, totals)
+        hosts = owing, updating, done, acquiring, summing, rebuilding, handing_over
+        return Work(*hosts, totals, storing)
 
     def _unsummed(self, shard: int) -> int | None:
         """The leaves in the next step's total, or None if nothing is left to do for it."""

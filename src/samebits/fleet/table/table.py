@@ -118,6 +118,11 @@ class FleetTable:
         return bool(self._saves)
 
     @property
+    def is_near_a_commit(self) -> bool:
+        """Whether half of the owners are done with the next step."""
+        return self._saves.is_near_a_commit
+
+    @property
     def is_handing_over(self) -> bool:
         leavers = {name for name, view in self._hosts.items() if view.host.is_leaving}
         return any(x.host in leavers or x.donor in leavers for x in self._owners.of)
@@ -203,7 +208,8 @@ class FleetTable:
         work = self._status.work_by_host(save for save in self._saves.wanted() if not save.waits)
         self.owing = work.owing
         if not self._lacks_a_base():  # Or else the step waits for the save.
-            self._saves.make_way(len(work.updating), len(work.done), len(work.rebuilding), now)
+            at_the_store = len(work.storing) + len(work.rebuilding)
+            self._saves.make_way(len(work.updating), len(work.done), at_the_store, now)
         loads = {name: load.work for name, load in self._owners.loads().items()}
         here, following = self._hosts.keys(), self._steps.next
         self._paces.note(work.updating & here, work.done & here, loads, now)

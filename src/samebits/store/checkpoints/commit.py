@@ -76,26 +76,28 @@ def write_manifest(
     blocks: int | None = None,
     description: SelfDescription | None = None,
     scrubber: Scrubber | None = None,
+    checks_chain: bool = True,
 ) -> Checkpoint:
     """Stores the manifest of durable shards, which must hold each of `blocks` blocks once."""
     ordered = sorted(manifest.shards, key=lambda shard: (shard.rank, shard.part))
     manifest, step = replace(manifest, shards=tuple(ordered)), manifest.step
     if problem := problem_with(manifest, blocks):
         raise Incomplete(f"The checkpoint of step {step} can't be committed: {problem}.")
+    beside = {f"{manifest.folder}/{PENDING}": b"\n"}
     if description:
         described, run = encode_hashed(description, CHECKPOINT_FORMAT)
         known = known_amendments_hash(description.state)
         manifest = replace(manifest, run=run, known_amendments=known)
-        store.create(description_name(manifest), [described])
+        beside = {description_name(manifest): described} | beside
     has_new_keys = manifest.known_amendments or manifest.is_by_checksum
     data, hash = encode_hashed(manifest, MANIFEST_FORMAT if has_new_keys else CHECKPOINT_FORMAT)
     if len(data) > MAX_DOCUMENT_BYTES:
         raise Incomplete(f"A manifest would have {len(data):,} bytes, and the limit is 64 MiB.")
     checkpoint = manifest.checkpoint(hash)
-    store.create(f"{checkpoint.folder}/{PENDING}", [b"\n"])
+    store.each(lambda name: store.create(name, [beside[name]]), [*beside])
     if store.claim(manifest_name(checkpoint), data) != data:
         raise Damaged(f"{store.path(manifest_name(checkpoint))} was made by another writer.")
-    (scrubber or Scrubber(store)).require_files(manifest)
+    (scrubber or Scrubber(store)).require_files(manifest, checks_chain)
     return checkpoint
 
 

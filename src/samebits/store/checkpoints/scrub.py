@@ -8,10 +8,12 @@ import os
 import random
 import time
 from collections import deque
+from collections.abc import Sequence
+from functools import partial
 
 from samebits.errors import Damaged, Unavailable
 from samebits.store.backends.files import Details, Store
-from samebits.store.checkpoints.manifests import MANIFEST, Manifest, manifests_of
+from samebits.store.checkpoints.manifests import MANIFEST, Manifest, read_manifest
 from samebits.store.checkpoints.self_description import file_names
 from samebits.store.checkpoints.shards import (
     Shard,
@@ -21,6 +23,7 @@ from samebits.store.checkpoints.shards import (
     located,
     read_located,
 )
+from samebits.store.log.parts import Checkpoint
 
 READ_SECONDS = 0.1  # that a commit spends on files that look unchanged
 _FIRST_BYTES, _MOST_BYTES = 64 << 10, 4 << 20  # of one read. A slow link gets no long one.
@@ -36,25 +39,35 @@ class Scrubber:
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._passed: deque[dict[str, Details]] = deque(maxlen=2)  # A full save may come between.
+        # Of a chain, of the increment that was then built on it, and of any full save since.
+        self._passed: deque[dict[str, Details]] = deque(maxlen=3)
         self._unread: dict[str, int] = {}  # in this pass over the chain: each shard's next block
 
-    def require_files(self, manifest: Manifest) -> None:
+    def require_files(self, manifest: Manifest, with_chain: bool = True) -> None:
         """Raises `ShardLost` unless the store has the manifest's files, and those of its chain.
 
         A store may have lost power since it took a shard, or its writer may see another store.
         """
+        self._require(manifest.chain if with_chain else (), [manifest], manifest.step)
+
+    def require_chain(self, chain: Sequence[Checkpoint]) -> None:
+        """The part of `require_files` that needn't wait for the next increment."""
+        self._require(chain, [], chain[-1].step + 1)
+
+    def _require(self, parts: Sequence[Checkpoint], new: list[Manifest], step: int) -> None:
         try:
-            *chain, _ = parts = manifests_of(self._store, manifest)
+            chain = [*self._store.each(partial(read_manifest, self._store), parts)]
             earlier = [shard for part in chain for shard in part.shards]
-            listed = self._list([*file_names(manifest), *(x.name for x in earlier)], parts)
-            own = (x for x in manifest.shards if x.name in listed)
+            names = [name for part in new for name in file_names(part)]
+            listed = self._list([*names, *(x.name for x in earlier)], chain + new)
+            own = (x for part in new for x in part.shards if x.name in listed)
             resized = [shard for shard in own if listed[shard.name].size != shard.size]
             for shard in resized + self._changed(chain, listed):
                 check_shard(self._store, shard)
-            self._read_on(earlier, manifest.step)
+            if earlier:
+                self._read_on(earlier, step)
         except Damaged as error:
-            raise ShardLost(f"{error} So step {manifest.step} wasn't saved.") from None
+            raise ShardLost(f"{error} So step {step} wasn't saved.") from None
         self._passed.appendleft(listed)
 
     def _list(self, names: list[str], parts: list[Manifest]) -> dict[str, Details]:
