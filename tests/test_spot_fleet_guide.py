@@ -15,7 +15,7 @@ from tests.test_docs import blocks, run
 # Leaves of 32 tokens would be too quick for the fleet's step.
 SITE = """from samebits.fleet import choice
 choice.SLOW_LEAF_FLOPS = choice.FLOPS_A_VALUE = 0
-choice.DRILL_VALUES = choice.DRILL_LEAF_FLOPS = float("inf")
+choice.TINY_VALUES = float("inf")
 """
 SMALLER = {"seq": 32, "steps": 3, "batch": 2, "warmup": 1, "decay": 1, "keep_every": 2}
 

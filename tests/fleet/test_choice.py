@@ -95,10 +95,10 @@ def test_a_trace_keeps_a_job_in_lockstep_only_until_it_is_past(tiny_jobs, monkey
     assert plans.why_not([HOST, HOST], last, False) is None
 
 
-def text_job(folder, model, seq, keys=(), document=24, length=None):
+def text_job(folder, model, seq, length=None):
     """Packed documents of one size, or with a `length` rows that have so many targets."""
     places = np.arange(4 * seq + 1)
-    np.save(folder / "tokens.npy", (places % document).astype(np.uint16))
+    np.save(folder / "tokens.npy", (places % 24).astype(np.uint16))
     np.save(folder / "mask.npy", (places - 1) % seq < (length or seq))
     data = 'mask = "mask.npy"' if length else "documents = 0"
     (folder / "job.toml").write_text(
@@ -107,7 +107,7 @@ def text_job(folder, model, seq, keys=(), document=24, length=None):
         'train = {steps = 2, batch = 4, precision = "int8", gradients = "integer", delay = 1}\n'
         'optimizer = {kind = "muon"}\n'
     )
-    return load(folder / "job.toml", keys)[0]
+    return load(folder / "job.toml")[0]
 
 
 EXPERTS = (
@@ -128,11 +128,10 @@ def test_padding_that_passes_skip_hides_no_overhead(tmp_path, length, is_served)
     assert serves(job, 2 * [HostShape(2, 2, 64 << 30)]) == is_served
 
 
-@pytest.mark.parametrize("length", [None, 500])
-def test_a_small_model_with_long_rows_of_little_work_is_a_drill(tmp_path, length):
-    assert serves(
-        text_job(tmp_path, "dim = 48, layers = 2, heads = 2, ffn = 64", 65536, length=length)
-    )
+@pytest.mark.parametrize(("ffn", "length"), [(64, None), (64, 42_000), (8192, 500)])
+def test_small_models_with_long_rows_can_rehearse_faults_on_it(tmp_path, ffn, length):
+    job = text_job(tmp_path, f"dim = 48, layers = 2, heads = 2, ffn = {ffn}", 65536, length=length)
+    assert serves(job, 3 * [HostShape(1, 10, 64 << 30)])
 
 
 def test_a_run_that_has_the_step_keeps_it_where_a_new_one_would_not_get_it(tmp_path, monkeypatch):

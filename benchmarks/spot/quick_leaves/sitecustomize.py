@@ -9,4 +9,4 @@ if find_spec("samebits.fleet"):  # Earlier releases have no such step.
     from samebits.fleet import choice
 
     choice.SLOW_LEAF_FLOPS = 0
-    choice.DRILL_VALUES = choice.DRILL_LEAF_FLOPS = float("inf")
+    choice.TINY_VALUES = float("inf")

@@ -31,8 +31,9 @@ SLOW_LEAVES_A_STEP = 16
 # The most that the fleet's step may be expected to take, over lockstep. A run that has it keeps it
 # for longer, so that a few hosts more or fewer change nothing. See journal/choosing-the-step.md.
 TIE, TIE_ONCE_TAKEN = 1.3, 1.5
-# A small model whose long rows are nearly all skipped is a drill for faults, so speed is no matter.
-DRILL_VALUES, DRILL_LEAF_FLOPS = 1 << 24, 1.25e11
+# Long rows let small jobs rehearse faults on this step, though it is slower. Those are any tiny
+# model, and a small one whose passes skip nearly all of those rows.
+TINY_VALUES, SMALL_VALUES, QUICK_LEAF_FLOPS = 1 << 20, 1 << 24, 1.25e11
 ON_THE_FLEETS_STEP = ", on the fleet's step"  # after a layout's description
 LEAST_SHARE = 256  # A joiner must hold one part in so many of the state, or one shard.
 _MEMORY_BITS = 7  # that count of a host's memory, so that hosts of one kind get one shape
@@ -54,14 +55,14 @@ def why_not(
         return "half of the hosts or more lack the memory for the whole model"
     if RowReader(job).is_stated:
         return "its dataset class has a fingerprint"
-    if outgrows_hosts(job.draft, hosts):
+    if _values(job.draft) <= TINY_VALUES or outgrows_hosts(job.draft, hosts):
         return None
     try:
         priced = as_computed(job.draft, job.data)
     except SamebitsError:  # The ranks will report that, or wait for it to pass.
         return "its leader can't read the data"
     leaf_flops = priced.graph.flops * priced.graph.leaf_rows
-    if _values(priced) <= DRILL_VALUES and leaf_flops <= DRILL_LEAF_FLOPS:
+    if _values(priced) <= SMALL_VALUES and leaf_flops <= QUICK_LEAF_FLOPS:
         return None
     ratio = _over_lockstep(job.draft, priced, settings.layout, fitting)
     if ratio > (TIE_ONCE_TAKEN if was_a_fleet else TIE):
