@@ -154,7 +154,7 @@ class WorkingCopies:
                 self.end_reading(copy)
 
         for batch in batches:
-            self._threads.run(partial(_check, batch, copy), on_checked)
+            self._threads.run(partial(_check, batch, copy), on_checked, order=-1)  # Frames wait.
 
     def keep(self, sent: EarlyDifference, payload: Bytes, source: str, then: Callback) -> None:
         """Calls `then` once there is room for more. If the spool has none, it may be dropped."""
