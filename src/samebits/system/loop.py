@@ -30,6 +30,7 @@ class Loop:
         self._timers: list[tuple[float, int, Callback]] = []
         self._order = itertools.count()
         self._calls: deque[Callback] = deque()
+        self._is_asleep = False  # or about to be
         self._bell, self._button = socket.socketpair()
         self._button.setblocking(False)
         self.watch(self._bell, self._answer_bell)
@@ -52,8 +53,9 @@ class Loop:
 
     def soon(self, callback: Callback) -> None:
         self._calls.append(callback)
-        with suppress(OSError):  # the bell is ringing already, or the loop has ended
-            self._button.send(b"\0")
+        if self._is_asleep:
+            with suppress(OSError):  # the bell is ringing already, or the loop has ended
+                self._button.send(b"\0")
 
     def throw(self, error: BaseException, seconds: float = 0.0) -> None:
         """Have `run` raise `error`, after `seconds`."""
@@ -69,10 +71,14 @@ class Loop:
             wait = max(self._timers[0][0] - time.monotonic(), 0) if self._timers else None
             # What has arrived goes before timers, so that a late process blames nobody else.
             now = time.monotonic()
-            events = self._poll.poll(wait if wait is None else min(wait, 3600))
+            self._is_asleep = True  # before the look at the calls, so that no new one is missed
+            events = self._poll.poll(0 if self._calls else wait and min(wait, 3600))
+            self._is_asleep = False
             for ready, mask in [(self._watchers.get(fd), mask) for fd, mask in events]:
                 if ready:
                     ready(mask)
+            for _ in range(len(self._calls)):
+                self._calls.popleft()()
             while self._timers and self._timers[0][0] <= now:
                 heapq.heappop(self._timers)[2]()
 
@@ -97,5 +103,3 @@ class Loop:
 
     def _answer_bell(self, _: int) -> None:
         self._bell.recv(4096)
-        for _ in range(len(self._calls)):
-            self._calls.popleft()()

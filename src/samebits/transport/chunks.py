@@ -17,11 +17,11 @@ from samebits.transport.frames import RECORD_BYTES, BadFrame, Header, Tag, cut
 from samebits.transport.intake import UNASKED_BYTES, Intake
 from samebits.transport.link import MEMORY_BYTES, Link, views
 
-CHUNK_BYTES = RECORD_BYTES
+CHUNK_BYTES = 2 * RECORD_BYTES  # Each wakes the loops at both ends about once.
 MAX_HEADER_BYTES = 16 << 20
 MAX_PAYLOAD_BYTES = MEMORY_BYTES
 _KIND_BITS = 8
-_CHUNKS_IN_A_ROW = 4  # then the loop's other sockets and timers get a turn
+_CHUNKS_IN_A_ROW = 2  # then the loop's other sockets and timers get a turn
 
 
 Frames = Iterator[tuple[Tag, list[memoryview]]]
@@ -63,7 +63,8 @@ class Channel:
     ) -> None:
         self.link, self.moves = link, 0
         link.receiver = self
-        link.carries_bulk = True
+        # An asker has a limit for all its links, but every link may have an answer at once.
+        link.unsent_limit = RECORD_BYTES if intake else CHUNK_BYTES
         self._loop, self._on_message, self._on_close = loop, on_message, on_close
         self._urgent, self._bulk = deque[Frames](), deque[Frames]()
         self._without_room: dict[int, Frames] = {}

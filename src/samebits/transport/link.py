@@ -29,8 +29,6 @@ FEWEST_DIALS = 8  # a starved dialer can use up the whole time-out on one
 PATIENCE_GROWTH = 4  # from one unanswered dial to the next
 _MIN_RTT = struct.Struct("148xI")  # in linux/tcp.h's tcp_info, in microseconds
 _READ_AHEAD = 16 << 10  # past a record: copying this much costs less than a second system call
-# Of bulk that waits in the kernel, where nothing can pass it. The loop is woken when half is left.
-_UNSENT_BYTES = 2 * frames.RECORD_BYTES
 _READS_IN_A_ROW = 64  # then the loop's other sockets and timers get a turn
 
 
@@ -55,13 +53,16 @@ class Link:
         self.opened = self.has_spoken = False
         self.refused = False  # nothing listens at the address, or nothing that has the secret
         self.receiving_seconds = 0.0  # between frames' headers and their ends
-        self.carries_bulk = False  # Set it before a TCP link opens.
+        # Of the bytes that wait in the kernel, where nothing can pass them. A link that has such a
+        # limit carries bulk, so it also reads whole frames.
+        self.unsent_limit = 0
         # Given the keys and the bytes so far, it reads on if the first header can't be decrypted.
         self.read_otherwise: Callable[[Keys, bytes], Reader[None]] | None = None
         self._loop = loop
         self._sock: socket.socket | None = None
         self._closed = self._wants_writes = False
         self._read_bytes, self._low_water = 0, 1
+        self._missing = 0  # At least so many bytes of the present frame are yet to be read.
         self._lock = threading.Lock()
         self._outgoing: deque[tuple[Iterator[list[memoryview]], Callback | None]] = deque()
         self._unsent: list[memoryview] = []  # of the record that is being sent
@@ -169,7 +170,7 @@ class Link:
 
     @property
     def received_bytes(self) -> int:
-        """With those that wait in the kernel for the rest of a record. For the loop's thread."""
+        """With those that wait in the kernel for the rest of a frame. For the loop's thread."""
         if self._sock is None or self._low_water == 1:
             return self._read_bytes
         unread: int = struct.unpack("i", fcntl.ioctl(self._sock, termios.FIONREAD, bytes(4)))[0]
@@ -222,8 +223,8 @@ class Link:
         if self._sock and self._peer_listens:
             address, timeout, resending = self._peer_listens
             Liveness(self._loop, self._sock, address, timeout, self._fail, resending)
-        if self._sock and self.carries_bulk:
-            self._sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+        if self._sock and self.unsent_limit:
+            self._sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, self.unsent_limit)
         with self._lock:
             self._cipher = Cipher(keys.sending)
             self.opened = True
@@ -238,7 +239,7 @@ class Link:
                 if self.read_otherwise:
                     yield from self.read_otherwise(keys, bytes(record))
                 raise
-            self.read_otherwise = None
+            self.read_otherwise, self._missing = None, header.size
             parts, arrived = self.receiver.frame(self, header)
             if header.size:
                 began = time.perf_counter()
@@ -265,7 +266,7 @@ class Link:
             try:
                 count = sock.recvmsg_into([self._incoming, ahead])[0]
             except BlockingIOError:
-                return
+                break
             except OSError as error:
                 self._fail(str(error.strerror))
                 return
@@ -275,19 +276,17 @@ class Link:
             self._read_bytes += count if self.opened else 0
             self._advance(min(count, wanted))
             self._hand_out(sock, ahead[: max(count - wanted, 0)])
-            if self._sock is sock and self.carries_bulk and self._await_record(sock):
-                return
             # Most likely nothing is left, and the loop calls again if there is.
             if count < wanted + _READ_AHEAD:
-                return
+                break
+        self._await_the_frame()
 
-    def _await_record(self, sock: socket.socket) -> bool:
+    def _await_the_frame(self) -> None:
         """If much of one is missing, the loop is woken once for it, and not for each packet."""
-        low_water = len(self._incoming) if len(self._incoming) > _READ_AHEAD else 1
-        if low_water != self._low_water:
+        low_water = self._missing if self._missing > _READ_AHEAD else 1
+        if self._sock and self.unsent_limit and low_water != self._low_water:
             self._low_water = low_water
-            sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
-        return low_water > 1
+            self._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
 
     def _hand_out(self, sock: socket.socket, data: memoryview) -> None:
         """Give the reader all that was read ahead, unless it ends the connection first."""
@@ -300,6 +299,7 @@ class Link:
     def _advance(self, count: int) -> None:
         """So many more bytes are in the reader's buffer."""
         self._incoming = self._incoming[count:]
+        self._missing -= count
         if self._incoming:
             return
         try:
