@@ -7,6 +7,7 @@ that fails ends only its own requests. See journal/peers.md.
 import heapq
 import itertools
 import socket
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -66,13 +67,17 @@ class _Peer:
     channel: Channel | None = None
     queue: list[_Request] = field(default_factory=list)  # a heap
     started: dict[int, _Request] = field(default_factory=dict)
-    in_flight: int = 0
+    costs: Counter[int] = field(default_factory=Counter)  # of those, by rank
     moves: int = 0
     still: int = 0  # since a message last moved
     unheard: int = 0  # since a byte last came, while one was awaited
     in_vain: int = 0  # the same, since its link last worked
     to_recover: int = 0
     failed: bool = False  # in this tick, so that it is not dialed again before the next
+
+    @property
+    def in_flight(self) -> int:
+        return self.costs.total()
 
 
 class Peers:
@@ -178,9 +183,7 @@ class Peers:
             return True
         if self._in_flight >= IN_FLIGHT_BYTES or peer.unheard >= SILENT_TICKS:
             return False
-        if peer.in_flight < PEER_BYTES:
-            return True
-        return sum(x.cost for x in peer.started.values() if x.rank <= first.rank) < PEER_BYTES
+        return sum(cost for rank, cost in peer.costs.items() if rank <= first.rank) < PEER_BYTES
 
     def _start_next(self, peer: _Peer) -> None:
         request = heapq.heappop(peer.queue)
@@ -189,7 +192,7 @@ class Peers:
         if peer.queue:
             self._turns[peer] = None
         peer.started[number] = request
-        self._account(peer, request.cost, 0 if request.cost else peer.still)
+        self._account(peer, 0 if request.cost else peer.still, {request.rank: request.cost})
         self._dial(peer)
         if request.nbytes:
             self._makers.submit(request.payload).add_done_callback(
@@ -198,10 +201,12 @@ class Peers:
         else:
             self._send(peer, number, request.payload())
 
-    def _account(self, peer: _Peer, more_bytes: int, still: int) -> None:
+    def _account(self, peer: _Peer, still: int, more: Mapping[int, int] | None = None) -> None:
+        """It has `more` bytes in flight, by rank."""
         if peer.still < SILENT_TICKS:
             self._in_flight -= peer.in_flight
-        peer.in_flight += more_bytes
+        if more:
+            peer.costs += Counter(more)  # which drops the ranks that have none
         peer.still = still if peer.started else 0
         if peer.still < SILENT_TICKS:
             self._in_flight += peer.in_flight
@@ -214,7 +219,7 @@ class Peers:
         request = peer.started[number]
         if payload is None:
             del peer.started[number]
-            self._account(peer, -request.cost, peer.still)
+            self._account(peer, peer.still, {request.rank: -request.cost})
             self._loop.soon(self._release)
             self._loop.soon(request.on_failure)
         elif peer.channel:
@@ -233,7 +238,7 @@ class Peers:
 
     def _end(self, peer: _Peer, number: int) -> _Request:
         request = peer.started.pop(number)
-        self._account(peer, -request.cost, 0)
+        self._account(peer, 0, {request.rank: -request.cost})
         self._release()
         return request
 
@@ -269,7 +274,7 @@ class Peers:
         peer.started.clear()
         peer.queue.clear()
         self._turns.pop(peer, None)
-        self._account(peer, -peer.in_flight, 0)
+        self._account(peer, 0, {rank: -cost for rank, cost in peer.costs.items()})
 
     def _welcome(self, link: Link) -> Channel:
         channel = Channel(self._loop, self._asked, self._accepted.__delitem__, link, self._intake)
@@ -308,7 +313,7 @@ class Peers:
     def _look_at(self, peer: _Peer) -> None:
         heard = peer.channel.look() if peer.channel else peer.name == self._me
         moves = peer.channel.moves if peer.channel else peer.moves
-        self._account(peer, 0, 0 if moves > peer.moves else peer.still + 1)
+        self._account(peer, 0 if moves > peer.moves else peer.still + 1)
         peer.moves = moves
         if heard:
             peer.unheard = 0
