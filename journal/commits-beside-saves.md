@@ -47,7 +47,7 @@ A step can itself be waiting for a save, in four ways. Rather than list those, t
 ## The check of the chain
 
 The leader now makes it while the last owners update, and the commit lists only its own folder. A file can be lost during any check, so an early one counts for three times its own length. If the manifest isn't written by then, the commit checks again.
-On a quick store that nearly always happens, so nothing is lost there but one more check.
+On a quick store that would nearly always happen, so the leader checks early only if its last check took half a second.
 
 To check once a step in the background would be simpler, and would also work in lockstep. But a whole step could then be committed on a file that was lost before it began.
 

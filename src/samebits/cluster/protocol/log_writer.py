@@ -27,8 +27,9 @@ class LogWriter:
         self.state = RunState()
         self.busy = self.closed = self.collection_due = False
         self.collection_began = 0.0
-        self.checked: tuple[Checkpoint, ...] = ()  # the chain of the last check ahead
+        self._checked: tuple[Checkpoint, ...] = ()  # the chain of the last check ahead
         self._checked_until = 0.0  # while that stands for a commit's own
+        self._check_seconds = 0.0  # that the last check of a chain took, with any writes beside it
         self._retired: frozenset[str] | None = frozenset()  # None stands for all there ever were
 
     def append(
@@ -53,6 +54,10 @@ class LogWriter:
 
         self.ask(requests.LookAhead(self.state.entries), found)
 
+    def should_check_ahead(self, chain: tuple[Checkpoint, ...]) -> bool:
+        """A quick check would be too old by the commit, and saves it nothing."""
+        return chain not in ((), self._checked) and self._check_seconds >= self._context.beat
+
     def check_ahead(self, chain: tuple[Checkpoint, ...]) -> None:
         """Checks a chain just before a commit on it. Any failure is left for that to find.
 
@@ -61,10 +66,11 @@ class LogWriter:
         context, began = self._context, self._context.now
 
         def checked(failure: m.Failure | None) -> None:
+            self._check_seconds = context.now - began
             if not failure:
-                self._checked_until = context.now + CHECK_LENGTHS * (context.now - began)
+                self._checked_until = context.now + CHECK_LENGTHS * self._check_seconds
 
-        self.checked, self._checked_until = chain, 0.0
+        self._checked, self._checked_until = chain, 0.0
         self.ask(requests.CheckAhead(chain), checked)
 
     def start_run(self, then: Callable[[], None]) -> None:
@@ -102,11 +108,14 @@ class LogWriter:
 
     def _write_manifest(self, manifest: Manifest, then: Then) -> None:
         """If a check ahead grows old during the writes, they are repeated with a check."""
+        began = self._context.now
 
         def needs_check() -> bool:
-            return manifest.chain != self.checked or self._context.now >= self._checked_until
+            return manifest.chain != self._checked or self._context.now >= self._checked_until
 
         def written(result: Checkpoint | m.Failure) -> None:
+            if request.checks_chain and manifest.chain:
+                self._check_seconds = self._context.now - began
             if not request.checks_chain and needs_check():
                 self._write_manifest(manifest, then)
             else:

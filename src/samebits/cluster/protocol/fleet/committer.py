@@ -71,7 +71,7 @@ class FleetCommitter(BaseCommitter):
             self._resign(monitor.steps_down)
         elif tracker.to_check:
             self._log.ask(CheckChain(tracker.to_check), self._on_checked)
-        elif tracker.table.is_near_a_commit and tracker.chain not in ((), self._log.checked):
+        elif tracker.table.is_near_a_commit and self._log.should_check_ahead(tracker.chain):
             self._log.check_ahead(tracker.chain)
         else:
             self._look_ahead_if_due()
