@@ -370,11 +370,14 @@ def _distance(base: OpenStep, wanted: OpenStep, shard: int) -> tuple[bool, int, 
 
 def _follow(route: Route, copies: Sequence[Rows], copy: int, version: bytes) -> bool:
     """Whether the rows have come out as that version."""
-    rows = copies[copy]
-    for ours, theirs in zip(rows, copies[route.start], strict=True) if route.start != copy else ():
-        if ours is not None and theirs is not None:
-            np.copyto(ours, theirs)
+    rows, start = copies[copy], copies[route.start]
     try:
+        match route.moves:
+            case [(fetched, True)] if fetched.old is not None:  # the usual route, in one pass
+                return weight_coding.apply(rows, fetched.read(), start) == version
+        for ours, theirs in zip(rows, start, strict=True) if route.start != copy else ():
+            if ours is not None and theirs is not None:
+                np.copyto(ours, theirs)
         for fetched, is_forward in route.moves:
             if fetched.old is None:
                 weight_coding.read_whole(rows, fetched.read())
