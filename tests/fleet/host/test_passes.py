@@ -7,6 +7,7 @@ import pytest
 
 from samebits.errors import Unavailable
 from samebits.fleet.compute.orders import NO_LEAF
+from samebits.fleet.host import passes
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.passes import LEAD_SECONDS, Passes
 from samebits.fleet.messages import Claim, Commit, LeafResult, OpenStep, Ownership, Serial, TryId
@@ -75,17 +76,23 @@ class Scene:
         return [sent.request.frame.shard for sent in self.requests.take()]
 
 
-def test_nothing_of_a_leaf_counts_until_its_weights_are_hashed_again():
+@pytest.fixture(autouse=True)
+def few_checks(monkeypatch):
+    monkeypatch.setattr(passes, "CHECKED_AFTER", 0.4)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_nothing_of_a_leaf_counts_until_its_weights_are_hashed_again(order):
     scene = Scene()
     scene.claim((LATER, 0))
     scene.give(range(SHARDS))
     scene.end()
     assert scene.sent() == [] and scene.passes.leaves()[0].result is None
-    first, last = scene.checks
+    first, last = scene.checks[::order]
     first()
-    assert scene.sent() == list(range(5)) and scene.passes.leaves()[0].result is None
+    assert scene.sent() == [] and scene.passes.leaves()[0].result is None
     last()
-    assert scene.sent() == list(range(5, SHARDS)) and scene.passes.leaves()[0].result == RESULT
+    assert scene.sent() == list(range(SHARDS)) and scene.passes.leaves()[0].result == RESULT
 
 
 def test_a_check_releases_only_the_frames_that_were_made_before_it_began():
@@ -105,8 +112,9 @@ def test_a_small_outbox_is_emptied_by_checks_of_only_what_was_read_meanwhile():
     assert scene.sent() == [9]
     scene.checks.pop()()
     assert scene.sent() == [8, 7]
+    scene.read = {"w0"}
     scene.end()
-    assert scene.hashed == [None, {8, 7, 4, 5}, None]
+    assert scene.hashed == [None, {8, 7, 4, 5}, {0, 1}]
 
 
 def test_a_second_try_drops_all_that_the_first_has_left():
@@ -125,13 +133,14 @@ def test_frames_of_the_step_ahead_leave_only_once_that_very_try_is_open(opened):
     scene = Scene()
     scene.claim((AHEAD, 0), ahead=AHEAD)
     scene.give(range(SHARDS))
+    scene.checks.pop()()
     scene.end()
-    scene.checks.pop(0)()
     scene.claim(ahead=AHEAD)
     assert scene.sent() == []
     scene.claim(steps=(LATER, opened))
     assert scene.sent() == list(range(5 if opened == AHEAD else 0))
-    scene.checks.pop()()
+    while scene.checks:
+        scene.checks.pop()()
     assert scene.sent() == list(range(5, SHARDS) if opened == AHEAD else ())
 
 

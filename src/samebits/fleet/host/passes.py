@@ -2,7 +2,7 @@
 
 A flipped bit in a working copy would spoil frames, and nothing can take a frame out of a total.
 So frames and results wait until the copy that they read has been hashed again.
-A parcel's first and last checks hash all of it, and any between only what was read meanwhile.
+A parcel's first check hashes all of it, and each later one only what was read meanwhile.
 Frames of the step ahead also wait for the commit that opens it.
 """
 
@@ -27,7 +27,7 @@ from samebits.system.spool import Bytes
 
 LEAD_SECONDS = 0.4  # before a parcel should end, when the next is asked for
 # Of a leaf's values. So many wait for a check, and a commit may wait for the last to arrive.
-CHECKED_AFTER = 0.4
+CHECKED_AFTER = 0.06
 LONGEST_LOOK = 1.0  # seconds between two, unless the host was paused
 PROGRESS_STEPS = 20  # of a leaf's frames, each of which is news for the leader
 
@@ -45,7 +45,7 @@ class _Pass:
     checked: int = 0  # frames, for which one has
     sound: int = 0  # frames, for which one has ended
     newly_read: Callable[[], set[str]] = set
-    is_checking: bool = False
+    checks: int = 0  # under way
     results: dict[int, LeafResult] = field(default_factory=dict)  # of the leaves so far
     is_closing: bool = False  # once it is making frames
     has_ended: bool = False
@@ -269,25 +269,28 @@ class Passes:
         self._changed()
 
     def _check_if_due(self, each: _Pass) -> None:
-        if each.is_checking or each.parcel.is_discarded or not each.unchecked:
+        if each.checks or each.parcel.is_discarded or not each.unchecked:
             return
         if self._outbox.is_spilling or each.unchecked > CHECKED_AFTER * self._values:
             self._check(each)
 
     def _check(self, each: _Pass) -> None:
-        """It vouches for what was read before it began."""
+        """With all earlier ones, it vouches for what was read before it began."""
         assert each.copy is not None
-        frames, has_ended = len(each.parcel.frames), each.has_ended
         read, only = each.newly_read(), None
-        if each.checked and not has_ended:  # A frame was rounded with its own shard's quanta too.
+        if each.checked:  # A frame was rounded with its own shard's quanta too.
             only = {kept.frame.shard for kept in each.parcel.frames[each.checked :]}
             only.update(shard.number for shard in self._shards if shard.info.name in read)
-        each.unchecked, each.checked, each.is_checking = 0, frames, True
+        each.unchecked, each.checked = 0, len(each.parcel.frames)
+        each.checks += 1
 
         def on_checked() -> None:
-            each.is_checking, each.sound = False, max(each.sound, frames)
+            each.checks -= 1
+            if each.checks:
+                return
+            each.sound = each.checked
             self._release(each)
-            if has_ended:
+            if each.has_ended:
                 each.is_checked = True
                 self._changed()
             elif each in self._running:
