@@ -25,6 +25,8 @@ from samebits.cluster.protocol.gatherer import Gatherer
 from samebits.fleet import choice
 from samebits.fleet.compute.rank import ComputeRank
 from samebits.fleet.compute.stream import Stream
+from samebits.fleet.host import early_differences
+from samebits.fleet.host.early_differences import EarlyDifferences
 from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.passes import Passes
 from samebits.fleet.host.reports import Reports
@@ -123,6 +125,11 @@ def install(traps):
             peers.set_members(peers._members | {name: (address_of(peers.hole), key)})
         real(peers)
 
+    def on_difference(early, sent, payload, real=EarlyDifferences.on_difference):
+        if sent.pass_on:
+            (traps / "passed on").touch()
+        real(early, sent, payload)
+
     def start_late(rank, *arguments, real=ComputeRank.__init__):
         time.sleep(2)
         own("a rank has started").touch()
@@ -143,6 +150,8 @@ def install(traps):
         switch.turn_on()
     if (traps / "no backups").exists():
         leaves.LATE = leaves.OVERDUE = 1e9
+    if (traps / "small trees").exists():
+        early_differences.BRANCHES, EarlyDifferences.on_difference = 1, on_difference
     if (traps / "late ranks").exists():
         ComputeRank.__init__, Reports._report = start_late, report
     if (traps / "capped sums").exists():  # as release 0.6.0 began its runs

@@ -77,7 +77,7 @@ class FetchWeights(Struct, frozen=True, tag=True):
     """What `step` reads of a shard. The asker has what step `since` read, unless that is None.
 
     Step 2's quanta change with a commit that only one of the two may have heard of. So a host that
-    hasn't rows with that `hash` answers `Later`.
+    hasn't rows with that `hash` answers `Later`. `Done` means that an early difference has them.
     """
 
     shard: int
@@ -87,11 +87,21 @@ class FetchWeights(Struct, frozen=True, tag=True):
 
 
 class EarlyDifference(Struct, frozen=True, tag=True):
-    """From an owner, before the commit. The payload leads from the `old` hash to the `new` one."""
+    """Of a prepared shard. The payload leads from the `old` hash to the `new` one.
+
+    The host that gets it is to `pass_on` to those others.
+    """
 
     shard: int
     old: bytes
     new: bytes
+    pass_on: tuple[str, ...] = ()
+
+
+class HasSent(Struct, frozen=True, tag=True):
+    """This owner has sent the differences of that `step`, so it can pass on those of others."""
+
+    step: int
 
 
 class FetchShard(Struct, frozen=True, tag=True):
@@ -138,5 +148,6 @@ class HandedShard(Struct, frozen=True, tag=True):
     totals: tuple[Frame, ...]
 
 
-Request = Deliver | GivingUp | Offer | FetchWeights | EarlyDifference | FetchShard | FetchState
+OfAShard = Deliver | GivingUp | Offer | FetchWeights | EarlyDifference | FetchShard | FetchState
+Request = OfAShard | HasSent
 Answer = Done | Later | Lacking | Weights | HandedShard

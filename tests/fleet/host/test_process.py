@@ -16,6 +16,7 @@ def test_an_owner_that_finds_late_that_it_lacks_the_weights_says_so(copies_have_
     host, answer = object.__new__(HostProcess), Mock()
     host._me, host._owner, host._copies = "a", Mock(), Mock()
     host._table = Table(Serial(), 0, Roster((), (Ownership("a", Serial()),)), Commit(1, ()))
+    host._early = None
     host._copies.serve.return_value = copies_have_them
     host._on_request("b", encode(FetchWeights(0, 2, 1, b"hash")), memoryview(b""), answer)
     *_, reply = host._owner.on_request.call_args.args

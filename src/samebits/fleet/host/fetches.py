@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from samebits.fleet.host.requests import Requests, retry_seconds
 from samebits.fleet.messages import Roster
-from samebits.fleet.transfers import Answer, FetchWeights, Weights
+from samebits.fleet.transfers import Answer, Done, FetchWeights, Weights
 from samebits.system.loop import Callback, Loop
 from samebits.system.spool import Bytes
 
@@ -86,6 +86,8 @@ class Fetches:
             if isinstance(answer, Weights):
                 self._refusals.pop(shard, None)
                 fetch.then((source, answer, payload), refund)
+            elif isinstance(answer, Done):
+                fetch.then(None, refund)
             else:
                 self._refusals[shard] += 1
                 wait = retry_seconds(self._refusals[shard], len(self._roster.members))

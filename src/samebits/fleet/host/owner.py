@@ -124,7 +124,9 @@ class Owner:
     def facts(self) -> list[m.Fact]:
         return [fact for held in self._held.values() for fact in held.facts]
 
-    def on_request(self, host: str, request: t.Request, payload: memoryview, answer: Reply) -> None:
+    def on_request(
+        self, host: str, request: t.OfAShard, payload: memoryview, answer: Reply
+    ) -> None:
         number = request.frame.shard if isinstance(request, t.Deliver) else request.shard
         held, committed = self._held.get(number), self._shared.commit.step
         match request:

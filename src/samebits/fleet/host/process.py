@@ -22,7 +22,7 @@ from samebits.fleet.host.requests import Requests, decode_request, encode
 from samebits.fleet.host.threads import Threads
 from samebits.fleet.host.weights import Reply, WorkingCopies
 from samebits.fleet.messages import Differed, Report, Serial, Table
-from samebits.fleet.transfers import Answer, Done, EarlyDifference, FetchWeights, Later
+from samebits.fleet.transfers import Answer, Done, EarlyDifference, FetchWeights, HasSent, Later
 from samebits.job import Job
 from samebits.optim.state_shards import shards_of
 from samebits.results.spot_checks import Turns
@@ -127,7 +127,8 @@ class HostProcess:
             self._changed,
         )
         has_room = keeps_early_differences(job.spec, shape, for_differences)
-        self._early = EarlyDifferences(requests, self._ask_owner) if has_room else None
+        early = EarlyDifferences(loop, me.name, requests, self._ask_owner)
+        self._early = early if has_room else None
         disk = Threads(loop, "spool", 1)
         self._outbox = Outbox(loop, requests, for_frames, Spool(0, 0), disk, self._changed)
         users = self._owner.memory, self._differences, self._outbox
@@ -214,9 +215,16 @@ class HostProcess:
         if isinstance(request, Judge):
             self._checks.on_request(request, payload, answer)
         elif isinstance(request, EarlyDifference):
+            if self._early:
+                self._early.on_difference(request, payload)
             self._copies.keep(request, payload, host, partial(reply, Done(), ()))
+        elif isinstance(request, HasSent):
+            if self._early:
+                self._early.on_has_sent(host, request)
+            reply(Done(), ())
         elif isinstance(request, FetchWeights):
-            self._give_weights(host, request, reply)
+            if not (self._early and self._early.puts_off(host, request, reply)):
+                self._give_weights(host, request, reply)
         else:
             self._owner.on_request(host, request, payload, reply)
 
