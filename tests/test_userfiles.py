@@ -3,6 +3,8 @@ import fcntl
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor, wait
+from itertools import groupby
+from unittest.mock import Mock
 
 import pytest
 
@@ -57,8 +59,26 @@ def test_a_failed_prepare_leaves_all_the_earlier_files(tmp_path, texts, monkeypa
     assert files_in(out.parent) == before
 
 
-def test_no_moment_shows_tokens_beside_other_files_than_their_own(tmp_path, texts, monkeypatch):
+def test_every_moment_shows_the_old_tokens_or_the_new_with_their_own_files(
+    tmp_path, texts, monkeypatch
+):
     out = tmp_path / "out/t.npy"
+    samebits.prepare(texts[0], out, seq=16, pack=True)
+    moments, replace = [files_in(out.parent)], os.replace
+
+    def watched(source, target):
+        replace(source, target)
+        moments.append({x.name: x.read_bytes() for x in out.parent.glob("[!.]*") if x.exists()})
+
+    monkeypatch.setattr(os, "replace", watched)
+    samebits.prepare(texts[1], out, seq=16, overwrite=True)
+    assert [files for files, _ in groupby(moments)] == [moments[0], files_in(out.parent)]
+
+
+def test_no_moment_shows_tokens_beside_other_files_than_their_own(tmp_path, texts, monkeypatch):
+    """On a file system without links."""
+    out = tmp_path / "out/t.npy"
+    monkeypatch.setattr(os, "symlink", Mock(side_effect=OSError(errno.EPERM, "No links")))
     samebits.prepare(texts[0], out, seq=16, pack=True)
     moments, replace = [files_in(out.parent)], os.replace
 

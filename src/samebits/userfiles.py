@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from samebits.errors import Denied, Refused, Unavailable
+from samebits.swaps import Swap
 
 _ABSENT = (errno.ENOENT, errno.ENOTDIR, errno.ELOOP)
 # What a network file system or a strained machine gives, and may not give the next time.
@@ -95,7 +96,7 @@ def read_text(path: Path, most_mib: int) -> str:
 
 
 class Output:
-    """The files of one output. None takes its name until all are complete and on the disk."""
+    """The files of one output, below one folder. None gets its name until all are on the disk."""
 
     def __init__(self, stack: ExitStack, overwrite: bool) -> None:
         self._stack = stack
@@ -140,15 +141,24 @@ class Output:
             self._sync_folders()
             return
         with _turn_in(main.parent), _stops_deferred():
+            (swap := Swap(main.parent, _sync_if_possible)).settle()
             others += [path for path in self._list_earlier() if path not in (main, *others)]
-            self._swap(main, list(dict.fromkeys(others)))
+            others = list(dict.fromkeys(others))
+            earlier = [path for path in (main, *others) if path.is_symlink() or path.is_file()]
+            if earlier and not self._overwrite:
+                raise written_meanwhile(earlier[0])
+            new = {path: self._hidden(path, "partial") for path in self._files}
+            if earlier and swap.stage(earlier, new):
+                swap.commit()
+            else:
+                self._move_one_by_one(main, others, earlier)
 
-    def _swap(self, main: Path, others: list[Path]) -> None:
-        # Old and new files are never side by side, and the main one is there only with all of its
-        # own. So not even a kill between two renames leaves what a reader would take for whole.
-        earlier = [path for path in (main, *others) if path.is_symlink() or path.is_file()]
-        if earlier and not self._overwrite:
-            raise written_meanwhile(earlier[0])
+    def _move_one_by_one(self, main: Path, others: list[Path], earlier: list[Path]) -> None:
+        """For a new output, or a file system without links.
+
+        Old and new files are never side by side, and the main one is there only with all of its
+        own. So not even a kill between two renames leaves what a reader would take for whole.
+        """
         moves = [(path, self._hidden(path, "old")) for path in earlier]
         moves += [(self._hidden(path, "partial"), path) for path in others if path in self._files]
         moves.append((self._hidden(main, "partial"), main))
@@ -165,11 +175,7 @@ class Output:
     def _sync_folders(self) -> None:
         """Makes the new names outlast a power cut."""
         for folder in sorted(self._folders):
-            try:
-                sync_folder(folder)
-            except OSError as error:
-                if error.errno not in _NO_SYNC:
-                    raise
+            _sync_if_possible(folder)
 
     def _hidden(self, path: Path, suffix: str) -> Path:
         return path.with_name(f".{path.name}.{self._id}.{suffix}")
@@ -181,6 +187,14 @@ def sync_folder(folder: Path) -> None:
         os.fsync(file)
     finally:
         os.close(file)
+
+
+def _sync_if_possible(folder: Path) -> None:
+    try:
+        sync_folder(folder)
+    except OSError as error:
+        if error.errno not in _NO_SYNC:
+            raise
 
 
 def _move_to_a_free_name(source: Path, target: Path) -> None:

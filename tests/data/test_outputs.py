@@ -287,6 +287,7 @@ def test_a_plainer_server_takes_an_output_too(lab, monkeypatch, lacks):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A bucket can't swap several files.")
 def test_a_kill_while_files_take_their_names_leaves_one_whole_output(lab, wire):
+    """No order of requests can pass this. `tests/test_swaps.py` has the same for a disk."""
     prepare("a.txt", "old"), prepare("b.txt", "new"), prepare("a.txt", lab.url)
 
     def rule(number, url, send):
