@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from samebits.fleet.messages import Report, Serial
-from samebits.fleet.table.paces import NOISE_SECONDS
 from samebits.fleet.table.status import Work
 from samebits.fleet.table.waits import FAR_SLOWER, SLOW_LINK, Waits
 from tests.fleet.table import simulation
@@ -14,7 +13,7 @@ from tests.fleet.table.simulation import PATIENCE, WATCHDOG
 from tests.fleet.table.test_table import running
 
 USUAL = 10
-LIMIT = FAR_SLOWER * USUAL + NOISE_SECONDS + PATIENCE
+LIMIT = FAR_SLOWER * USUAL + PATIENCE
 
 
 class Updates:

@@ -128,7 +128,8 @@ class Waits:
             hidden = self._passes * (LINK_PASSES if wait is self._linking else HIDDEN)
             for name in sorted(wait.awaited):
                 expected = usual * max(loads.get(name, 0) / usual_load, 1)
-                if seconds[name] > factor * (FAR_SLOWER * expected + hidden + NOISE_SECONDS):
+                allowed = max(FAR_SLOWER * expected, expected + NOISE_SECONDS) + hidden
+                if seconds[name] > factor * allowed:
                     late[name] = reason
 
         # Rebuilds differ too much in length, so only the time without a move counts.
