@@ -21,4 +21,18 @@ What can still be lost is a difference whose hosts and leader all vanish, with t
 
 The simulator strikes with five faults at ten moments of an inquiry, and runs 100 random schedules with inquiries of up to 4 s. Nothing is added to a step that has no difference.
 
-A recheck's difference still waits for the roll call. Logging it sooner was tried and undone: in one schedule of the search, three bad machines that erred alike then won the vote on a sound step. That change only moved the timing, so three such machines can still do that. The schedule was the search's seed 20047, and `test_three_machines_that_err_alike_void_no_sound_step` expects that failure. If the leader is lost during the roll call, the steps stay unproven and are rechecked again, but the evidence against that jury is lost.
+## Results that only matter beside a second one
+
+A step that is not finite, or a load that misses its digest, accuses nobody by itself: the recipe or the increment may be the cause. It becomes evidence when the next try differs, and that try may have another leader.
+
+| Option, for a missed load | Why not, or why |
+|---|---|
+| Put its machines in doubt at once | A damaged increment would then keep a job on one machine from training. |
+| Have hosts repeat it in their pongs after the next generation has begun | In a fleet only the leader knows of it, and spot hosts vanish. |
+| Log it, and compare each later load with the log | Chosen. It needs the key `missed_loads`, and replaces the leader's memory. |
+
+I built only the last. A new leader also logs a step that its hosts found not finite. That had been left out for fear of stale reports, and three rules keep those away. The try has the spec with which its generation began. It is dropped if the log has a void or a doubt from that generation. And a jury's steps past a disputed one don't count.
+
+A recheck's difference is logged as soon as it is seen, even while the jury runs on for its spot checks. An earlier try at that was undone, because one schedule of the search then voided sound steps. [A vote of three](a-vote-of-three.md) has the cause.
+
+One write's time remains. If the leader is lost before that write lands, and no live host has the report, it is gone. A recheck's steps then stay unproven, and are rechecked again.

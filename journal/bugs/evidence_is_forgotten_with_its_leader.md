@@ -6,7 +6,7 @@
 
 **Cause:** Both were logged only in the review of a generation that this leader had followed. The halt had by then destroyed both results of the leaf.
 
-**Fix:** Every leader logs a wrong total as soon as a pong has it, and keeps it in case its host is lost first. The owner's machine keeps it on disk too. A leaf with two results is logged before the fleet halts, and a redone step that differs waits for no roll call.
+**Fix:** Every leader logs a wrong total as soon as a pong has it, and keeps it in case its host is lost first. The owner's machine keeps it on disk too. A leaf with two results is logged before the fleet halts, and a redone or rechecked step that differs waits for no roll call.
 
 **Test:** `tests/cluster/protocol/fleet/test_evidence.py`: a change of leader and a stop at ten moments.
 

@@ -200,6 +200,9 @@ def _after_dispute(state: RunState, dispute: Dispute) -> RunState:
         cause = f"a total of step {step} failed its check"
     elif dispute.difference == TWO_LOADS:
         cause = "a checkpoint was loaded to two digests"
+        doubted = state.rechecks.doubted.union(dispute.doubted)
+        answered = [x for x in state.rechecks.missed_loads if doubted.issuperset(x.hostnames)]
+        state = replace(state, rechecks=state.rechecks.without_misses(answered))
     state = replace(state, rechecks=replace(state.rechecks, dispute=dispute))
     doubt = dispute.doubt_about(dispute.doubted, state.step)
     if dispute.repeated or not state.first_step < step <= state.step:

@@ -128,6 +128,18 @@ class EarlierTry(Struct, frozen=True):
         return max((gap.last for gap in self.authors), default=0)
 
 
+class MissedLoad(Struct, frozen=True):
+    """These machines loaded the increment at `place`, and got another digest than it has.
+
+    `text` has that digest, in the words of a `fleet` or in those of lockstep.
+    """
+
+    place: tuple[Count, Count]
+    fleet: bool
+    text: str
+    hostnames: tuple[str, ...]
+
+
 class Rechecks(Struct, frozen=True, omit_defaults=True):
     """The agreements, the last dispute since a step was committed, and what is still in question.
 
@@ -147,6 +159,7 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
     earlier: tuple[EarlierTry, ...] = ()  # since the last evidence of a wrong result
     replayed: dict[str, tuple[Agreement, ...]] = {}
     has_dropped_endings: bool = False  # See `old_endings`.
+    missed_loads: tuple[MissedLoad, ...] = ()  # until another load of that increment differs
 
     @property
     def doubted(self) -> set[str]:
@@ -171,6 +184,9 @@ class Rechecks(Struct, frozen=True, omit_defaults=True):
 
     def plus_try(self, earlier: EarlierTry) -> "Rechecks":
         return replace(self, earlier=(*self.earlier, earlier)[-TRIES_KEPT:])
+
+    def without_misses(self, misses: Collection[MissedLoad]) -> "Rechecks":
+        return replace(self, missed_loads=tuple(x for x in self.missed_loads if x not in misses))
 
     def without_doubts_about(self, hostnames: Iterable[str]) -> "Rechecks":
         enough = dict.fromkeys(hostnames, STEPS_TO_LIFT_DOUBT)

@@ -46,7 +46,6 @@ def test_one_machines_wrong_steps_bar_no_other_that_shared_its_bad_install():
     assert world.promises.barred <= {bad}
 
 
-@pytest.mark.xfail(strict=True, reason="A recheck's ruling waits for the roll call.")
 def test_a_rechecks_difference_is_logged_before_any_roll_call():
     def has_a_ruling():
         leaders = filter(None, (host.agent._election.leader for host in hosts))

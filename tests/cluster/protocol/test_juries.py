@@ -1,5 +1,7 @@
 """Suspects sit out their own rechecks, whichever rows they would get and however hosts change."""
 
+import re
+
 import pytest
 
 from samebits.cluster.protocol.rulings import with_parties
@@ -12,14 +14,18 @@ from samebits.store.log.run_log import RunLog
 from samebits.trust.doubts import Doubt
 from samebits.trust.faults import Finding, Suspect, machine_of
 from samebits.trust.rechecks import Agreement, Dispute, Rechecks
+from samebits.trust.unproven import disputed_step
 from tests.cluster.protocol.test_after_a_void import kill_all
 from tests.cluster.protocol.test_doubts import passes, state_of, wrong_steps_that_pass
 from tests.cluster.protocol.test_search import on_machine
 from tests.cluster.protocol.test_voiding import run_to
 from tests.cluster.protocol.test_wrong_hosts import SWEEP, checked, notices
+from tests.cluster.simulation import chains
 from tests.cluster.simulation.machines import Site, make_world
 from tests.cluster.simulation.scenes import ENDLESS, TIMEOUT, goes_on_undisturbed, members
 from tests.cluster.simulation.world import World, place
+
+DIGEST = "[0-9a-f]{16,}"
 
 
 def misreading(steps, *bad, cluster=None):
@@ -95,14 +101,48 @@ def test_nor_do_they_decide_against_two(authors):
     assert not (passes(world) or world.promises.faults)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A majority's error is believed.")
-def test_three_machines_that_err_alike_void_no_sound_step():
-    preempted_at(70, world := misreading([69], "x", "y", "z"), "a b")
+def judged_by_three(world, present="x y z", doubts=()):
+    """Machines a and b have trained 70 steps, which x, y and z recheck."""
+    preempted_at(70, world, "a b")
     evidence = Dispute(state_of(world).step + 1, "It differed.", (), doubted=("a", "b"))
     RunLog(world.store).append(Redone(disputed=evidence))
-    start(world, "x y z")
-    world.run(8 * TIMEOUT, lambda: world.promises.faults)
+    rechecks = state_of(world).rechecks
+    RunLog(world.store).append(Unproven(rechecks.with_doubts((*rechecks.doubts, *doubts))))
+    before = state_of(world)
+    start(world, present)
+    world.run(8 * TIMEOUT, lambda: world.promises.faults or not world.listening)
+    return before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A majority's error is believed.")
+def test_three_machines_that_err_alike_void_no_sound_step():
+    judged_by_three(world := misreading([69], "x", "y", "z"))
     assert all(fault.kept >= 70 for fault in world.promises.faults)
+
+
+def test_no_rule_could_tell_them_from_three_sound_ones():
+    def log_of(*bad):
+        judged_by_three(world := misreading([69], *bad))
+        assert world.promises.faults[0].kept == 68
+        text, digests = repr(world.promises.entries), {}
+        return re.sub(DIGEST, lambda x: str(digests.setdefault(x[0][:16], len(digests))), text)
+
+    assert log_of("x", "y", "z") == log_of("a")
+
+
+def test_their_void_deletes_no_checkpoint():
+    world = chains.with_sums(misreading([65], "x", "y", "z"))
+    world.full_bytes = 10**7
+    before = judged_by_three(world)
+    assert world.run(8 * TIMEOUT, lambda: world.promises.step > 200)
+    voided = [each for each in before.checkpoints if each.step > world.promises.faults[0].kept]
+    assert any(each.is_increment for each in voided) and all(map(world.promises._load, voided))
+
+
+def test_two_machines_void_nothing_with_a_third_that_has_erred_by_itself():
+    own = Doubt(5, "It differed.", {"z": 20}, 70, firm=True, alone=True)
+    judged_by_three(world := misreading([69], "x", "y", "z"), "x y z a b", [own])
+    assert disputed_step(state_of(world)) == 69 and not world.promises.faults
 
 
 def test_two_suspects_that_err_alike_prove_each_others_steps_as_sound_ones_would():
@@ -352,7 +392,6 @@ def test_the_next_leader_hears_of_changed_rows():
     assert not world.promises.wrong_steps
 
 
-@pytest.mark.xfail(strict=True, reason="Only its own leader logs a step that was not finite.")
 def test_the_next_leader_hears_of_a_step_that_was_not_finite():
     def overflow_once(ranks, step):
         misread(ranks, step)

@@ -7,6 +7,8 @@ from collections.abc import Iterable, Sequence
 from operator import ne
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.plans import GenerationPlan, Peer
 from samebits.store.log.parts import Checkpoint
@@ -23,42 +25,18 @@ class Miss(NamedTuple):
     readers: tuple[str, ...]
 
 
-class Loads:
-    """One leader's memory of the loads that missed a digest, and of the hostnames in each."""
-
-    def __init__(self) -> None:
-        # A fleet's text is not like that of lockstep, so each has its own.
-        self._missed: dict[tuple[Checkpoint, bool], tuple[str, set[str]]] = {}
-
-    def disagree(
-        self, plan: GenerationPlan, troubles: Sequence[m.Trouble], is_loaded: bool
-    ) -> set[str]:
-        """The hostnames behind this load and an earlier one, once they have had two digests.
-
-        One of those computes wrongly, and would go on to commit steps as soon as a load passed.
-        Only an increment counts, since it takes an update to load one.
-        """
-        if not (self._missed or troubles):
-            return set()
-        hostnames = {host.hostname for host in plan.working_hosts if host.hostname}
-        parts = plan.checkpoint, *plan.chain
-        others = [key for key in self._missed if is_loaded and key[0] in parts]
-        for trouble in troubles:
-            if trouble.shared and (part := part_of(trouble, plan)) and part.is_increment:
-                key = part, bool(plan.fleet)
-                text, before = self._missed.setdefault(key, (trouble.failure.text, set()))
-                before.update(hostnames)
-                others += [key] * (text != trouble.failure.text)
-        earlier = [self._missed.pop(key)[1] for key in set(others)]
-        return hostnames.union(*earlier) if earlier else set()
-
-
 def part_of(trouble: m.Trouble, plan: GenerationPlan) -> Checkpoint | None:
     """The checkpoint that a host could not read. A fleet's chain may have left it behind since."""
     if trouble.kind != "damaged":
         return None
     later = (each for each in plan.chain if each.step > trouble.step)
     return trouble.part or next(later, plan.checkpoint)
+
+
+def with_its_part(trouble: m.Trouble, plan: GenerationPlan) -> m.Trouble:
+    """Names the increment that lockstep has loaded to another digest, for a leader with no plan."""
+    part = part_of(trouble, plan) if trouble.shared and not plan.fleet else None
+    return replace(trouble, part=part) if part in plan.chain else trouble
 
 
 def readers_of(hosts: Iterable[Peer]) -> dict[str, str]:

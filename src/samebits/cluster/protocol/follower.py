@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.actions import KillRanks, Show, StartRanks
 from samebits.cluster.protocol.context import STORE_PATIENCE, Context
+from samebits.cluster.protocol.damage import with_its_part
 from samebits.cluster.protocol.fleet.layouts import plan_for_one_host
 from samebits.cluster.protocol.plans import GenerationPlan, Orders, Peer
 from samebits.cluster.protocol.requests import ReadLease, TouchStore, WriteProof
@@ -189,7 +190,7 @@ class Follower:
             self._probe_later()
             self.tell(event)
         elif self._trouble is None or event.order < self._trouble.order:
-            self._trouble = event
+            self._trouble = with_its_part(event, plan) if plan else event
             if event.wrong_sums and not self.unlogged:
                 self.unlogged = finding_of_a_total(self._context.setup.me, event, self.step + 1)
             self._answer()

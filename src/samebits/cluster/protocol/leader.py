@@ -248,8 +248,8 @@ class Leader:
             return
         if self.result:
             self._ending.linger()
-        elif monitor and monitor.tracker.difference:  # A roll call could outlast this leader.
-            self._review(monitor)
+        elif monitor and self._referee.has_differed(monitor.tracker):
+            self._review(monitor)  # A roll call could outlast this leader.
         elif all(membership.answered(name) or self._excused(name) for name in membership.members):
             if monitor:
                 self._review(monitor)

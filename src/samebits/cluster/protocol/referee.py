@@ -18,7 +18,7 @@ from samebits.cluster.protocol import (
 from samebits.cluster.protocol.actions import Show
 from samebits.cluster.protocol.commit_tracker import CommitTracker
 from samebits.cluster.protocol.context import Context
-from samebits.cluster.protocol.damage import Loads
+from samebits.cluster.protocol.damage import part_of
 from samebits.cluster.protocol.ending import Ending
 from samebits.cluster.protocol.failure_policy import FailurePolicy, Verdict
 from samebits.cluster.protocol.fleet.takeover import wrong_results
@@ -33,12 +33,14 @@ from samebits.cluster.protocol.tracker import History, Tracker
 from samebits.compat.old_endings import evidence_in_the_ending
 from samebits.errors import Diverged, NonFinite, Refused
 from samebits.fleet.table.steps import DifferentSums
+from samebits.results.record import StepRecord
+from samebits.results.times import Times
 from samebits.store.checkpoints.spares import Spares
 from samebits.store.log.earlier_tries import NO_DIGEST
-from samebits.store.log.entries import Redone, Unproven
+from samebits.store.log.entries import Redone, RunState, Unproven
 from samebits.store.log.parts import Checkpoint
 from samebits.trust.faults import Gap
-from samebits.trust.rechecks import TWO_LOADS, Agreement, Dispute, wrong_total
+from samebits.trust.rechecks import Agreement, Dispute, MissedLoad, wrong_total
 from samebits.trust.unproven import disputed_step
 
 
@@ -63,8 +65,7 @@ class Referee:
         self._halt, self._voided = halt, voided
         self._failures_heard: set[tuple[str, int]] = set()  # of self-tests: host and generation
         self.turns, self.reported = Turns(), Reported()
-        self._loads = Loads()
-        self._disputed: Tracker | None = None  # whose leaf with two results is in the log
+        self._disputed: Tracker | None = None  # whose leaf or step with two results is in the log
         self._mended: tuple[Checkpoint, ...] | None = None  # until a recheck has lacked a start
         self._too_few: Jury | None = None  # the machines among which a recheck found no jury
         self._put_off(())
@@ -101,14 +102,18 @@ class Referee:
             self._dispute_total(*total, tracker, pongs)
         elif isinstance(tracker, FleetTracker) and self.has_unlogged_leaf(tracker):
             self._dispute_leaf(tracker)
-        elif tracker and (loaders := self._loaders_to_doubt(tracker)):
-            self._dispute_loads(tracker, loaders)
+        elif isinstance(tracker, RecheckTracker) and (ruling := self._unlogged_ruling(tracker)):
+            self._log_ruling(tracker, ruling)
+        elif news := self._news_of_loads(tracker):
+            self._log_loads(news, tracker)
         elif bar := wrong_hosts.singled_out(self._hosts, needed, state):
             self._halt()
             self._log.propose(bar, self._on_void, afresh=lambda: None)
         elif missed := new_evidence.missed_hash(state, pongs):
             self._halt()
             self._act_on(rulings.Ruling(missed))
+        elif not tracker and (trouble := self._unanswered_overflow()):
+            self._log.ask(requests.ReadDigests(state.step), partial(self._log_overflow, trouble))
         elif (
             entry := evidence_in_the_ending(state)
             or self._not_finite_try(tracker)
@@ -144,16 +149,43 @@ class Referee:
 
         self._log.append(ruling.entry, logged)
 
-    def _loaders_to_doubt(self, tracker: CommitTracker | FleetTracker) -> set[str]:
-        loaders = self._loads.disagree(tracker.plan, self._troubles_in(tracker), tracker.ready)
-        return loaders - self._log.state.rechecks.doubted  # Their steps are rechecked already.
+    def _unlogged_ruling(self, tracker: RecheckTracker) -> rulings.Ruling | None:
+        ruling = tracker.ruling
+        return (
+            ruling if ruling and ruling.entry.disputed and tracker is not self._disputed else None
+        )
 
-    def _dispute_loads(self, tracker: CommitTracker | FleetTracker, loaders: set[str]) -> None:
+    def _log_ruling(self, tracker: RecheckTracker, ruling: rulings.Ruling) -> None:
+        """If the job is to end, that waits for the spot checks, which may yet name a host."""
+        self._disputed = tracker
+        then = (lambda: None) if ruling.failure else partial(self._on_ruling, ruling)
+        self._log.append(ruling.entry, then)
+
+    def _news_of_loads(
+        self, tracker: CommitTracker | FleetTracker | None
+    ) -> Redone | Unproven | None:
+        """Only an increment counts, since it takes an update to load one."""
+        state, miss = self._log.state, None
+        for trouble in self._troubles_in(tracker):
+            part = part_of(trouble, tracker.plan) if tracker else trouble.part
+            if trouble.shared and part and part.is_increment and (current := state.current):
+                text = trouble.failure.text
+                miss = MissedLoad(part.place, bool(current.fleet), text, current.workers)
+        loaded = []
+        if state.rechecks.missed_loads and tracker and tracker.ready:
+            loaded = [each.place for each in (tracker.plan.checkpoint, *tracker.plan.chain) if each]
+        return new_evidence.after_a_load(state, miss, loaded)
+
+    def _log_loads(
+        self, entry: Redone | Unproven, tracker: CommitTracker | FleetTracker | None
+    ) -> None:
         """A load that has failed ends by itself, and then meets the failure policy."""
-        if tracker.ready:
+        if isinstance(entry, Unproven):
+            self._log.propose(entry, lambda: None, afresh=lambda: None)
+            return
+        if tracker and tracker.ready:
             self._halt()
-        redo = _redo_by(tracker.plan, self._log.state.step + 1, TWO_LOADS)
-        self._act_on(rulings.Ruling(Redone(disputed=replace(redo, doubted=tuple(sorted(loaders))))))
+        self._act_on(rulings.Ruling(entry))
 
     def _dispute_total(
         self, owner: Peer, trouble: m.Trouble, tracker: Tracker | None, pongs: list[m.Pong]
@@ -280,6 +312,10 @@ class Referee:
     def _put_off(self, steps: tuple[Gap, ...]) -> None:
         self._context.setup = replace(self._context.setup, put_off=steps)
 
+    def has_differed(self, tracker: Tracker) -> bool:
+        """Whether training has redone a step with another result, which only `review` logs."""
+        return bool(tracker.difference or self._not_finite_redo(tracker, Verdict()))
+
     def review(self, tracker: Tracker, verdict: Verdict) -> bool:
         """Acts on what an ended generation showed of committed steps. Returns whether it did."""
         state, plan, end = self._log.state, tracker.plan, verdict.end
@@ -290,7 +326,10 @@ class Referee:
                 if ruling.failure and not (tracker.stopped or end):
                     self.turns.heard.clear()
                     ruling = rulings.Ruling(ruling.entry)
-                self._act_on(ruling)
+                if tracker is not self._disputed:
+                    self._act_on(ruling)
+                elif tracker.ruling.failure:
+                    self._on_ruling(ruling)
                 return True
             if end and code == Refused.exit_code and tracker.recheck.may_lack_its_data(state):
                 self._give_up(tracker.recheck, end.text)
@@ -313,23 +352,48 @@ class Referee:
 
     def _not_finite_try(self, tracker: Tracker | None) -> Unproven | None:
         """The entry for a new step that was not finite. Its next try must not be either."""
-        state = self._log.state
-        if not (tracker and state.current) or self._context.setup.fed:
-            return None
-        for trouble in self._troubles_in(tracker):
-            step, failure = trouble.step + 1, trouble.failure
-            if failure.exit_code == NonFinite.exit_code and not self._was_finite(tracker, step):
-                return new_evidence.not_finite_try(state, step, failure.text, state.current.workers)
+        for trouble in self._troubles_in(tracker) if tracker else ():
+            is_not_finite = trouble.failure.exit_code == NonFinite.exit_code
+            if tracker and is_not_finite and not self._was_finite(tracker, trouble.step + 1):
+                return self._try_in(trouble)
         return None
+
+    def _try_in(self, trouble: m.Trouble) -> Unproven | None:
+        state, text = self._log.state, trouble.failure.text
+        if self._context.setup.fed or not state.current:
+            return None
+        return new_evidence.not_finite_try(state, trouble.step + 1, text, state.current.workers)
+
+    def _unanswered_overflow(self) -> m.Trouble | None:
+        """A report of a step that was not finite, which the last leader had no time to log."""
+        state = self._log.state
+        for trouble in self._troubles_in(None):
+            if trouble.failure.exit_code == NonFinite.exit_code:
+                is_news = trouble.step < state.step or self._try_in(trouble)
+                # Past a disputed step, a jury runs on only for its spot checks, with any spec.
+                is_past = 0 < disputed_step(state) <= trouble.step
+                return (
+                    trouble
+                    if is_news and not (is_past or new_evidence.is_answered(state))
+                    else None
+                )
+        return None
+
+    def _log_overflow(self, trouble: m.Trouble, past: tuple[dict[int, StepRecord], Times]) -> None:
+        state, step = self._log.state, trouble.step + 1
+        if step <= state.step + 1 and _was_finite(step, past[0].get(step), state):
+            redo = Dispute(step, rulings.not_finite(step), new_evidence.places_in(state))
+            present = self._machines | machines_in(redo.hostnames)
+            self._act_on(rulings.judge(state, None, redo, present, self.turns))
+        elif entry := self._try_in(trouble):
+            self._log.propose(entry, lambda: None, afresh=lambda: None)
 
     def _changed_rows(self, tracker: Tracker | None) -> Unproven | None:
         troubles = self._troubles_in(tracker)
         return new_evidence.changed_rows(self._log.state, [each.failure.text for each in troubles])
 
     def _was_finite(self, tracker: Tracker, step: int) -> bool:
-        """Whether the step is committed, or has a rewound result to repeat."""
-        earlier = tracker.result_to_repeat(step)
-        return step <= self._log.state.step or bool(earlier and earlier.digest != NO_DIGEST)
+        return _was_finite(step, tracker.result_to_repeat(step), self._log.state)
 
     def _not_finite_redo(self, tracker: Tracker, verdict: Verdict) -> int:
         """The step that was finite before, and that a host has now found not to be, or 0."""
@@ -359,6 +423,11 @@ class Referee:
         self._membership.tell_all(m.Notice(rulings.describe(ruling.entry, self._log.state)))
         if not disputed_step(self._log.state):
             self.turns.heard.clear()
+
+
+def _was_finite(step: int, earlier: StepRecord | None, state: RunState) -> bool:
+    """Whether the step is committed, or has a rewound result to repeat."""
+    return step <= state.step or bool(earlier and earlier.digest != NO_DIGEST)
 
 
 def _redo_by(plan: GenerationPlan, step: int, difference: str | None) -> Dispute:

@@ -125,9 +125,12 @@ def _is_confirmed(state: RunState, redo: Dispute) -> bool:
     """Whether no one machine had a part in every redo with this one's result.
 
     If it would take two bad machines to explain the other redos, no two may have had.
+    A machine that is in doubt for a wrong result of its very own is no witness against the log.
     """
     tries = tries_of(state, redo.step)
-    alike = tries.pop(redo.difference)
+    doubts = (doubt for doubt in state.rechecks.doubts if doubt.firm and doubt.alone)
+    erring = machines_in(hostname for doubt in doubts for hostname in doubt.owed)
+    alike = [jury for jury in tries.pop(redo.difference) if not jury & erring]
     others = [jury for juries in tries.values() for jury in juries]
     against = max(bad_machines_needed(tries[LOGGED]), min(bad_machines_needed(others), 2))
     return bad_machines_needed(alike) > against

@@ -10,6 +10,7 @@ its rules:
 3. A step is voided for a difference only once redos with no machine in common have given the same
    other result. With no suspect at all, they must also have had the logged step's release and
    rows. Among four machines or more, no two may decide a dispute against the others.
+   A machine that is in doubt for a wrong result of its own doesn't count towards a void.
 4. If nothing can decide, the job ends and voids nothing. After a void, no step then stays cleared.
 5. A wrong result that names no machine leaves all that had a part in it in doubt (`trust.doubts`).
    None of them trains alone, and their new steps are unproven until a recheck has agreed.

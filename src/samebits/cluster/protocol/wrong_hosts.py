@@ -191,10 +191,9 @@ def _void(finding: m.Finding, kept: int, stops: bool, state: RunState) -> Rewoun
         text += f" {step_range(kept + 1, state.step).capitalize()} {verb} voided."
     gone = tuple((c.step, c.generation) for c in state.checkpoints if c.step > kept)
     spared = kept_for_good(state).union(state.full_checkpoints)  # The verdict may be wrong.
-    if finding.at_start:
-        spared = set(state.checkpoints)  # No step of theirs is known to differ.
-    elif not finding.hosts:  # Machines that err alike may have won the vote.
-        spared |= {*state.checkpoints[-1:]}
+    # No step of theirs is known to differ, or else machines that err alike may have won the vote.
+    if finding.at_start or not finding.hosts:
+        spared = set(state.checkpoints)
     chosen = {(c.step, c.generation) for c in spared}
     if aside := tuple(each for each in gone if each in chosen):
         text += f" The files of {count(len(aside), 'kept checkpoint')} are set aside."

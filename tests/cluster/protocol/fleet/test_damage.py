@@ -117,7 +117,6 @@ def test_the_log_has_two_digests_before_any_host_is_left_out(monkeypatch):
     assert "x" in state_of(world).rechecks.doubted
 
 
-@pytest.mark.xfail(strict=True, reason="Only the leader remembers a first load that missed.")
 def test_a_load_that_missed_its_digest_outlasts_its_leader(monkeypatch):
     world = training(checkpoint=NO_FULL_SAVES, min_hosts=2)
     rebuilds_wrongly(bad := resumed_on(world, "abcx"), monkeypatch)
