@@ -1,6 +1,7 @@
 """Token files that would be misread are refused for a new run, and never for one that has begun."""
 
 import json
+import re
 import shutil
 import struct
 from pathlib import Path
@@ -365,9 +366,29 @@ def test_text_is_not_read_as_bytes_for_weights_with_another_mark(marked_run):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An export has no mark.")
 def test_an_export_knows_its_runs_mark(marked_run):
     samebits.export("run", "out")
     samebits.prepare("a.jsonl", "other.npy")
     with pytest.raises(Refused, match="another tokenizer"):
         samebits.evaluate("out", "other.npy", seq=8, ranks=1)
+    assert samebits.evaluate("out", "train.npy", seq=8, ranks=1).loss > 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("start", ["out", "out/model.safetensors", "pretrained"])
+def test_so_does_a_run_that_begins_from_it(marked_run, start):
+    def take(name):
+        path, keys = config(f'files = "{name}"'), {"model.vocab": 512, "model.weights": start}
+        if start == "pretrained":
+            text = re.sub(
+                r"(?m)^model = .*", 'model = {pretrained = "out"}', Path(path).read_text()
+            )
+            Path(path).write_text(text)
+            keys = {}
+        samebits.train_reference(path, "next", until=1, overrides=keys)
+
+    samebits.export("run", "out")
+    samebits.prepare("a.jsonl", "other.npy")
+    with pytest.raises(Refused, match="another tokenizer"):
+        take("other.npy")
+    take("train.npy")

@@ -17,6 +17,7 @@ from samebits.interop.hf.folder import ADAPTER_CONFIG, CONFIG
 from samebits.interop.hf.load import PublishedWeights
 from samebits.interop.pytorch.model import Imported
 from samebits.models.trained.addresses import holds_weights
+from samebits.models.trained.lineage import exported_mark
 from samebits.models.trained.model import Trained
 from samebits.sources import Sources
 from samebits.store.checkpoints.masters import OnRead
@@ -90,7 +91,7 @@ def _published(source: str | os.PathLike[str]) -> Trained:
         train=_PUBLISHED_TRAIN,
         graph=nn.trace(model, token_fields(seq), _PUBLISHED_TRAIN),
         table=models.to_table(model),
-        sources=Sources(model=weights.origin),
+        sources=Sources(model=weights.origin, token_mark=exported_mark(weights.origin)),
         weights=weights,
     )
 

@@ -69,7 +69,7 @@ def with_inherited(
     origin = sources.model
     if "pretrained" not in origin:
         origin = _published_origin(model, graph) or origin
-    handed_on = [*getattr(weights, "lineage", ()), lineage.of_sources(Sources(model=origin))]
+    handed_on = [*getattr(weights, "lineage", ()), lineage.of_published(origin)]
     lineage.require_no_other_tokens(sources, handed_on[0])
     keys = lineage.inherited(sources, *handed_on)
     if isinstance(model, Imported) and (

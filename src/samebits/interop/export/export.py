@@ -125,6 +125,7 @@ def export(
             notes.append(check.require_same(extras[folder.CONFIG], Path(file.name), dtype))
         for each in checkpoints:
             each.require_proven()
+        mark = None if "tokenizer.json" in extras else trained.sources.token_mark
         provenance = Provenance(
             run=None if is_config else open_store(trained.name).url,
             spec=trained.spec,
@@ -138,6 +139,7 @@ def export(
             context_length=(
                 of_run(trained.sources, trained.graph).context_length if adapter else None
             ),
+            token_mark=mark or msgspec.UNSET,
         )
         extras = {folder.PROVENANCE: folder.encoded(msgspec.to_builtins(provenance))} | extras
         for name, content in extras.items():

@@ -34,7 +34,8 @@ class Provenance(msgspec.Struct, frozen=True):
     """An export's `samebits.json`. `files` has the BLAKE3 hash of each other file.
 
     `as_class` is the class that the user named, in place of a comparison. An adapter has a
-    `context_length`, since PEFT's config has no key for it.
+    `context_length`, since PEFT's config has no key for it. An export with no tokenizer has the
+    `token_mark` of the files that its run trained on.
     """
 
     run: str | None
@@ -47,6 +48,7 @@ class Provenance(msgspec.Struct, frozen=True):
     edition: int = 1
     as_class: str | None = None
     context_length: int | None = None
+    token_mark: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class ExportCheck(msgspec.Struct, frozen=True):

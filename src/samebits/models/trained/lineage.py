@@ -58,9 +58,28 @@ def of_run(sources: Sources, graph: Graph) -> Sources:
     return replace(keys, context_length=max(keys.context_length, longest_row(graph)))
 
 
+def of_published(model: Table) -> Sources:
+    """What the `pretrained` model of a `[model]` table hands on."""
+    return of_sources(Sources(model=model, token_mark=exported_mark(model)))
+
+
+def exported_mark(model: Table) -> str | None:
+    """The mark of the token files behind that model, if it is an export in a folder or a bucket."""
+    name = model.get("pretrained")
+    if name and hub.is_local(name, model.get("revision")):
+        with suppress(Refused):  # A run that has begun has its record, and its base may be gone.
+            return _mark_in(hub.fetch(name, [CONFIG, PROVENANCE]))
+    return None
+
+
+def _mark_in(folder: Path) -> str | None:
+    keys = hub.read_json(folder / PROVENANCE) if exists(folder / PROVENANCE) else {}
+    return mark if isinstance(mark := keys.get("token_mark"), str) else None
+
+
 def of_folder(folder: Path, name: str) -> Sources:
     """What a folder of weights, such as an export, hands on. All hosts find it by its `name`."""
-    keys = Sources()
+    keys = Sources(token_mark=_mark_in(folder if folder.is_dir() else folder.parent))
     if folder.is_dir() and exists(find_tokenizer(folder)):
         keys = of_sources(Sources(data={"tokenizer": address(name) or str(folder)}))
     if exists(folder / CONFIG):
