@@ -70,7 +70,6 @@ def test_held_out_files_that_are_out_of_reach_are_not_compared(run, monkeypatch)
     assert verdict(run) == ("equal", ("eval/*",))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its log names the wrong rows.")
 def test_a_run_that_an_earlier_release_began_with_one_is_not_disputed(run, monkeypatch):
     new = run.with_name("new")
     with monkeypatch.context() as patch:
@@ -78,3 +77,12 @@ def test_a_run_that_an_earlier_release_began_with_one_is_not_disputed(run, monke
         patch.setattr("samebits.api.reference_generation.with_held_out", lambda _, entry, __: entry)
         samebits.train_reference(with_other_rows(run), new, until=2, overrides=EVERY)
     assert verdict(new) == ("equal", ("eval/*",))
+
+
+def test_one_equal_loss_shows_which_rows_such_a_release_scored(run, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(samebits, "__version__", "0.7.0.dev0")
+        train_by_config(old := run.with_name("old"), 4, "a.npy")
+    assert verdict(old) == ("equal", ())
+    rewrite(old, with_step(4, eval_loss=1.0))
+    assert samebits.replay(old, plain=True).difference.step == 4

@@ -45,6 +45,7 @@ class Measures:
         self._sets: dict[str, datasets.Dataset] = {}
         self._names: dict[int, dict[str, str]] = {}  # by step, each set's here by its logged prefix
         self._stated: set[str] = set()  # the sets of classes that only state their fingerprints
+        self._matched: set[tuple[int, str]] = set()  # by generation, those that gave a logged loss
         logged = [each for step, each in stretch.steps.items() if after < step <= stretch.last]
         amended = stretch.amendments[-1].settings if stretch.amendments else {}
         known: dict[tuple[str | None, int], dict[str, str]] = {}  # so that files are read once
@@ -74,6 +75,9 @@ class Measures:
         theirs = measures_of(logged)
         ours = {name: value for name, value in found.metrics.items() if name.startswith(_NORMS)}
         for prefix, own in self._names.get(found.step, {}).items():
+            loss = found.metrics.get(f"{_SCORES}{own}/loss")
+            if loss is not None and loss == theirs.get(f"{prefix}/loss"):
+                self._matched.add((self._stretch.generations[found.step].number, own))
             for name, value in found.metrics.items():
                 if name.startswith(f"{_SCORES}{own}/"):
                     name = prefix + name.removeprefix(_SCORES + own)
@@ -88,8 +92,9 @@ class Measures:
 
     def _has_the_rows_of(self, step: int, name: str) -> bool:
         """Whether it is certain that a step was scored on the rows of this set."""
-        generation, log = self._stretch.generations[step], self._stretch.log
-        return name not in self._stated and not may_hide_a_scripts_sets(generation, log)
+        generation = self._stretch.generations[step]
+        is_known = (generation.number, name) in self._matched
+        return name not in self._stated and (is_known or not may_hide_a_scripts_sets(generation))
 
     def _add_sets_of(self, generation: Generation, batches: int) -> dict[str, str]:
         """The name here of each set that a generation scored, by its prefix in the log."""

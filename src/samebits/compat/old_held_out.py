@@ -47,8 +47,10 @@ def records_its_passes(generation: Generation) -> bool:
     return bool(generation.release)
 
 
-def may_hide_a_scripts_sets(generation: Generation, log: RunLog) -> bool:
-    """Whether a script may have restarted the run with held-out data that is not on record."""
+def may_hide_a_scripts_sets(generation: Generation) -> bool:
+    """Whether a script may have given these hosts held-out data that is not on record.
+
+    Even a run's first may have had such, if a `stored_job` began it with another run's sources.
+    """
     version = generation.release.version if generation.release else generation.versions["samebits"]
-    is_a_restart = generation.number > 1 or log.state.origin is not None
-    return is_a_restart and version in ("0.4.0", "0.5.0", "0.6.0", "0.7.0.dev0", "0.7.0")
+    return version in ("0.4.0", "0.5.0", "0.6.0", "0.7.0.dev0", "0.7.0")
