@@ -8,6 +8,8 @@
 
 **Fix:** A stored graph that needs a new trace keeps its rules. A stored job whose fork changed only that number is no longer warned of another trace.
 
-**Test:** `tests/job/test_in_force.py`: `test_a_stored_graph_with_earlier_routers_is_still_its_model_in_a_fork`.
+[Such a fork is now refused](fork_by_a_stored_job_keeps_earlier_routers.md).
 
-**Cost:** Such a fork keeps the earlier softmax too, as its start says.
+**Test:** `tests/job/test_in_force.py`: `test_a_fork_with_earlier_rules_for_its_routers_is_still_its_model`.
+
+**Cost:** Such a fork kept the earlier softmax too, as its start said.

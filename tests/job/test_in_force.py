@@ -318,17 +318,22 @@ def earlier_run(name):
     return script, samebits.stored_job("run", script.data, weights=script.weights)
 
 
-def test_a_stored_graph_with_earlier_routers_is_still_its_model_in_a_fork():
-    samebits.fork("run", earlier_run("adapters")[1], "fork")
+def test_a_fork_with_earlier_rules_for_its_routers_is_still_its_model():
+    samebits.fork("run", earlier_run("adapters")[0], "fork")
     samebits.load("fork", precision="bf16").generate([[1, 2]], max_tokens=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A stored graph can't be traced anew")
-def test_a_fork_by_the_stored_job_has_the_mended_routers():
-    script, stored = earlier_run("balanced")
-    samebits.fork("run", stored, "fork")
-    samebits.fork("run", script, "traced")
-    assert RunLog.open("fork").spec_after(()) == RunLog.open("traced").spec_after(())
+@pytest.mark.parametrize("name", ["adapters", "balanced"])
+def test_a_stored_job_with_earlier_routers_makes_no_fork(name):
+    with pytest.raises(Refused, match="needs a new trace"):
+        samebits.fork("run", earlier_run(name)[1], "fork")
+    assert not os.path.exists("fork")
+
+
+def test_the_scripts_job_makes_one_with_the_mended_routers():
+    samebits.fork("run", earlier_run("balanced")[0], "fork")
+    mended = Spec.decode((mended_arithmetic.STORED / "after" / "balanced.json").read_bytes())
+    assert RunLog.open("fork").spec_after(()).graph == mended.graph
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="fork doesn't read a pattern as hosts do")

@@ -39,12 +39,14 @@ def by_the_first_rules(job: Job, stored: Graph | None = None) -> Job:
 def forking(job: Job, parent: Spec) -> Job:
     """`job` with the newest rules, whether it was traced now or has a stored spec.
 
-    Its graph has its parent's, if those decided what has Muon's moments, or adapters. So does a
-    stored graph whose nodes they decided, since readers know a model by tracing it under them.
+    Its graph has its parent's, if those decided what has Muon's moments, or adapters.
     """
-    spec = job.spec
-    if not needs_a_new_trace(spec, job.sources):
-        spec = replace(spec, graph=job.graph.with_rules(NEWEST_RULES))
+    if job.other_batches is None and needs_a_new_trace(job.spec, job.sources):
+        raise Refused(
+            "An earlier release traced this stored job's model, and a fork needs a new trace. "
+            "Give `fork` the script's own Job, or the run's config."
+        )
+    spec = replace(job.spec, graph=job.graph.with_rules(NEWEST_RULES))
     job = job.with_spec(spec.with_the_newest_sums().with_the_newest_order())
     ours, theirs = job.draft.lora, parent.lora
     has_its_patterns = ours and theirs and ours.layers == theirs.layers and parent.graph.rules == 1
