@@ -78,5 +78,5 @@ I had meant it to time a fleet without the delay, but it took lockstep, so that 
 ## What it doesn't mend
 
 - **Rows of very different sizes.** With AdamW, a layer whose rows' gradients span 10^6 learned as with floats. With spans of 10^9 and 10^12 the smallest rows didn't: the mean error of a weight was 0.048 and 0.072, against 0.000.
-  All rows share the parameter's floor, and they add too little to its norm to be seen. A floor for each row needs each row's largest term to reach its owner. Columns that span 10^12 learned as with floats.
+  All rows share the parameter's floor, and they add too little to its norm to be seen. [Rows have since got their own floors](own-floors.md). Columns that span 10^12 learned as with floats.
 - **A dead input** keeps its layer's quanta at the floor, which costs bytes. Leaving weights with `v` = 0 out of the smallest would end that. But a tiny column has `v` = 0 too until the floor has shown it, so it would never learn. I didn't build it.

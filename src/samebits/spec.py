@@ -101,6 +101,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
     uncapped_sums: bool = False  # whether a step whose integer sums saturate is computed again
     needs_weight: bool = False  # whether a batch without weight would lose the loss's penalty
     judged_sums: bool = False  # whether one parameter's noisy sums get their step a second try
+    own_floors: bool = False  # whether a tiny row's quantum may sink under its parameter's floor
 
     def __post_init__(self) -> None:
         if self.train.delay and self.optimizer.kind != "muon":
@@ -148,7 +149,9 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
 
     def with_the_newest_sums(self) -> "Spec":
         """This spec with the rules by which a new run adds integer sums, if it has those."""
-        has_sums = self.graph.integer_sums
+        has_sums, clip = self.graph.integer_sums, self.optimizer.clip
+        # Otherwise AdamW hardly moves a row whose gradient is a billionth of another's anyway.
+        sees_tiny_rows = self.optimizer.kind != "sgd" and not 0 < clip <= self.optimizer.eps * 2**30
         return replace(
             self,
             use_offsets=self.shares_integer_sums,
@@ -156,6 +159,7 @@ class Spec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, dict=True):
             unbiased_sums=has_sums,
             uncapped_sums=has_sums,
             judged_sums=has_sums,
+            own_floors=has_sums and sees_tiny_rows,
         )
 
     def shuffle(self, data: str, source: str | None = None) -> str:

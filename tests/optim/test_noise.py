@@ -127,14 +127,52 @@ def trained_on(x, weight):
     return trainer.arrays["layer.weight"]
 
 
-ONE_FLOOR = pytest.mark.xfail(strict=True, reason="All rows of a parameter share one floor.")
-
-
-@pytest.mark.parametrize("weight", [1e-4, pytest.param(1e-12, marks=ONE_FLOOR)])
+@pytest.mark.parametrize("weight", [1e-4, 1e-9, 1e-12])
 def test_a_row_with_a_far_smaller_gradient_than_the_others_learns(weight):
     x = np.random.default_rng(0).normal(size=(960, 8))
     weights, *_ = trained_on(x, [1.0] * 7 + [weight])
     assert weights[7, 7] == pytest.approx(1, abs=0.2)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [({}, False), ({"clip": 0}, True), ({"eps": 1e-12}, True), ({"kind": "sgd", "clip": 0}, False)],
+)
+def test_rows_get_their_own_floors_only_where_the_optimizer_would_move_them(options, expected):
+    data = dict.fromkeys(("x", "y", "weight"), np.ones((16, 8)))
+    train = samebits.Train(1, 16, gradients="integer")
+    assert (
+        samebits.Job(Weighed(), data, train, samebits.Optimizer(**options)).spec.own_floors
+        is expected
+    )
+
+
+@pytest.mark.parametrize("tied", [False, True])
+def test_tables_and_heads_keep_one_floor(tied):
+    """A token that comes for the first time would have its step computed again."""
+    data = dict.fromkeys(("inputs", "targets"), np.zeros((4, 8), np.int32))
+    job = samebits.Job(Llama(LlamaConfig(16, 1, 2, 16, 32, tied=tied)), data, samebits.Train(1, 4))
+    assert job.graph.by_class == {"embed.weight"} | (set() if tied else {"head.weight"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A table's rows share one floor.")
+def test_a_token_that_always_weighs_far_less_than_the_others_learns():
+    class Table(nn.Module):
+        def __init__(self):
+            self.embed = nn.Embedding(2, 8)
+
+        def forward(self, batch):
+            error = self.embed(batch["ids"]) - 1
+            return nn.Loss(error * error * batch["weight"])
+
+    ids = np.tile(np.int32([0, 1]), (160, 1))
+    data = {"ids": ids, "weight": np.where(ids, 1e-12, 1.0)[..., None]}
+    train = samebits.Train(40, 4, precision="fp32", gradients="integer")
+    adamw = samebits.Optimizer("adamw", lr=0.1, eps=1e-30, weight_decay=0.0)
+    trainer = Reference(samebits.Job(Table(), data, train, adamw))
+    for _ in range(40):
+        trainer.step()
+    assert trainer.arrays["embed.weight"][0][:, 0] == pytest.approx([1, 1], abs=0.3)
 
 
 @pytest.mark.xfail(strict=True, reason="A weight with no gradient can't be told from a tiny one.")

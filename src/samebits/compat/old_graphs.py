@@ -77,6 +77,9 @@ def kept_flaws(stored: Spec, retraced: Graph, sources: Sources) -> str | None:
         "integer sums that can be biased": graph.integer_sums and not stored.unbiased_sums,
         "integer sums that cap a burst": graph.integer_sums and not stored.uncapped_sums,
         "integer sums that can be noise": graph.integer_sums and not stored.judged_sums,
+        "integer sums that can lose a tiny row": (
+            stored.with_the_newest_sums().own_floors and not stored.own_floors
+        ),
         "a softmax that gives 0 under 3e-17, or layers' earlier roles": mended.rules > graph.rules,
         "an earlier form of its routers": balances and retraced.nodes != graph.nodes,
         "LoRA on other layers than its patterns now mean": stored.lora and trained[0] != trained[1],

@@ -157,6 +157,10 @@ class Graph(Data, frozen=True, dict=True):
         return roles.output_layers(self.nodes, self.types, rules=1)
 
     @cached_property
+    def by_class(self) -> frozenset[str]:
+        return roles.by_class(self.nodes, self.types)
+
+    @cached_property
     def vectors(self) -> frozenset[str]:
         """The parameters that get no weight decay by default."""
         plain = frozenset(info.name for info in self.parameters if len(info.shape) < 2)

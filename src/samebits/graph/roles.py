@@ -52,6 +52,19 @@ def output_layers(nodes: Sequence[Node], types: Sequence[Type], rules: int) -> f
     return frozenset(layers)
 
 
+def by_class(nodes: Sequence[Node], types: Sequence[Type]) -> frozenset[str]:
+    """The parameters with a row for each token or class, whose gradient jumps when that one comes.
+
+    They are the embeddings' tables, and those of the last product before a cross-entropy or later.
+    """
+    found = {node.inputs[1] for node in nodes if node.op == "embedding"}
+    found |= {node.inputs[0] for node in nodes if node.op == "cross_entropy"}
+    for index, node in reversed(list(enumerate(nodes))):
+        if index in found:
+            found.update(i for i in node.inputs if not (node.op in PRODUCTS and types[i].batch))
+    return frozenset(filter(None, (types[index].parameter for index in found)))
+
+
 def stacked_vectors(nodes: Sequence[Node], types: Sequence[Type]) -> frozenset[str]:
     """The biases and norms' gains that have several axes, as with a row for each expert or head.
 

@@ -18,6 +18,7 @@ _RULES = (
     "uncapped_sums",
     "needs_weight",
     "judged_sums",
+    "own_floors",
 )
 _WAY_ON = (
     "If you edited the model, undo that, or fork the run. After an upgrade, the same code may be "

@@ -236,6 +236,8 @@ def _advance_quanta(
         used, last = (decision.attempt.quanta(name, each) for each in (coming[:, 0], newest))
         summed = quanta.Summed(decision.step, decision.uses[name], term, decision.scale)
         following = quanta.following(spec, used, last, gradient, moments, summed)
+        if spec.own_floors and len(moments) == 2 and name not in spec.graph.by_class:
+            following = quanta.sunk(spec, following, last, moments[1], summed)
     coming[:, 0] = newest
     coming[:, -1] = following
 

@@ -35,6 +35,7 @@ _UNKNOWN = 2.0**-13  # of the largest term, for a row whose size no sum has show
 _AGREEING = 2.0**-4  # of the largest term, at most, though terms that agree have a large sum
 _RESTING = 2.0**-8  # of the largest term: a row of zeros falls no further
 _COARSEST = 2  # times the smallest term that AdamW remembers, whose weight then moves at 85% pace
+_MOST_SINKING = F32(2**-4)  # in a step, under the floor or for a row of zeros
 _NOISIEST = 3  # A gradient's norm must be this many times its error's.
 _FEW_VALUES = 16
 _IMPROVABLE = 2.0**-10  # of the largest term: a second try's quanta are then 8 times finer
@@ -253,6 +254,20 @@ def following(
     wanted = np.minimum(wanted, last * (_MOST_RISE if summed.step > 1 else _FIRST_RISE))
     floor = _floor(summed.term, cap_of(spec.graph, summed.uses))
     return np.asarray(np.clip(wanted, F32(floor), F32(MOST)))
+
+
+def sunk(spec: Spec, quanta: Array, last: Array, squares: Array, summed: Summed) -> Array:
+    """The following `quanta`, where AdamW's `squares` show rows that need far finer ones.
+
+    All of such a row's terms may have rounded to zero, so it sinks until they show.
+    """
+    root = math.sqrt(spec.leaves(summed.step) * summed.uses)
+    largest = np.sqrt(squares.reshape(len(quanta), -1).max(1))
+    to_a_term = bounded(1 / max(abs(summed.scale) * root, LEAST))
+    with np.errstate(over="ignore"):
+        own = np.maximum(largest, F32(spec.optimizer.eps)) * F32(to_a_term * _FRACTION)
+    lowest = np.maximum(last * _MOST_SINKING, F32(LEAST))
+    return np.asarray(np.minimum(quanta, np.maximum(own, lowest)))
 
 
 def _floor(term: float, cap: int) -> float:
