@@ -15,7 +15,7 @@ A reviewer's shared contexts with new questions were refused, so rows without a 
 A passage takes 32 or 64 targets that don't repeat, or it would be a common prompt with one digit, which is found by chance.
 
 **What stayed open:** Shuffled texts of under two passages, in a stream or packed, and rows of under 16 tokens. I tried passages of 16 tokens, which found texts of 40, but feared refusing sound splits of templated data, with no way around.
-A text can also be missed if the training data has it only in short rows that overlap, or if over four held-out rows overlap in it.
+A text can also be missed if the training data has it only in short rows that overlap. [Held-out rows that overlap](held_out_sliding_windows_pass.md) are now found.
 
 **Test:** `tests/data/test_held_out_slices.py`.
 

@@ -178,3 +178,21 @@ def test_a_packed_answer_counts_only_with_its_own_question(tmp_path, asked_befor
         sets.append(samebits.Tokens(tmp_path / f"{name}.npy", **keys))
     with pytest.raises(samebits.Refused) if asked_before else nullcontext():
         require_other_tokens(sets[0], sets[1:])
+
+
+def sliding(tokens, stride=1):
+    return np.lib.stride_tricks.sliding_window_view(tokens, 300)[::stride]
+
+
+@pytest.mark.parametrize("stride", [1, 7, 40])
+def test_sliding_windows_of_a_trained_text_are_refused(tmp_path, stride):
+    with pytest.raises(samebits.Refused, match="would be trained on"):
+        check(tmp_path, [ALL], sliding(ALL[5000:9000], stride))
+    check(tmp_path, [ALL], sliding(OTHER, stride))
+
+
+def test_so_are_those_that_were_split_at_random(tmp_path):
+    rows = np.random.default_rng(0).permutation(sliding(ALL[:4000]))
+    with pytest.raises(samebits.Refused, match="would be trained on"):
+        check(tmp_path, [rows[400:]], rows[:400])
+    check(tmp_path, [rows], sliding(ALL[4000:5000]))

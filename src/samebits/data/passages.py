@@ -16,6 +16,7 @@ from samebits.data.dataset import Indices
 _OF_BYTES, _OF_WORDS, _SHORTEST = 32, 16, 8  # windows, in tokens
 _WORDS = 300  # tokens, from which a vocabulary is taken to have more than bytes
 _MOST_REPEATS = 4  # of a window that is indexed
+_FEWEST_ROWS = 8  # of sliding windows, which are thinned no further
 _PROBES = 1 << 12  # tokens of a file, which stand for all of it
 _FACTOR = 0x9E3779B97F4A7C15
 _FILTER_BITS = 4  # The filter of hashes has 2**4 times as many places as there are windows.
@@ -40,6 +41,29 @@ def window_for(tokens: NDArray[np.int32], example: int | None) -> int:
     return window
 
 
+def without_overlaps(tokens: NDArray[np.int32], width: int, window: int) -> Indices:
+    """The places of enough rows to stand for a table, if its rows are sliding windows of a text.
+
+    Each of its passages is in many rows, and would be taken for a common prompt.
+    """
+    rows = np.arange(len(tokens) // width * width).reshape(-1, width)
+    chosen = np.arange(len(tokens))
+    while len(rows) > _FEWEST_ROWS and width > window:
+        hashes = _hashes(tokens[rows], window)
+        is_padding = hashes[:, 0] == hashes[:, 1]
+        begins_in_another = np.isin(hashes[:, 0], hashes[:, 1:]) & ~is_padding
+        if begins_in_another.mean() < 0.5 or _is_common(hashes.ravel()).mean() < 0.5:
+            break
+        rows = rows[::_MOST_REPEATS]
+        chosen = rows.ravel()
+    return chosen
+
+
+def _is_common(hashes: NDArray[np.uint64]) -> NDArray[np.bool_]:
+    _, kinds, counts = np.unique(hashes, return_inverse=True, return_counts=True)
+    return np.asarray(counts[kinds] > _MOST_REPEATS)
+
+
 class Passages:
     """A file's `tokens`, in rows of `width`, and in documents that begin at `firsts`.
 
@@ -58,8 +82,7 @@ class Passages:
     ) -> None:
         self.tokens, self.window, self.end = tokens, window, end
         hashes = _hashes(tokens, window)
-        _, kinds, counts = np.unique(hashes, return_inverse=True, return_counts=True)
-        is_common = counts[kinds] > _MOST_REPEATS
+        is_common = _is_common(hashes)
         self.places = np.flatnonzero(~is_common)
         self.hashes = hashes[self.places]
         self.tells = targets & ~np.convolve(is_common, np.ones(window, np.bool_))

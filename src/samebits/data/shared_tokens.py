@@ -16,7 +16,7 @@ from samebits.data.chunks import fingerprint_of
 from samebits.data.dataset import Dataset
 from samebits.data.held_out_leaks import ranges_of
 from samebits.data.memo import Memo, work_together
-from samebits.data.passages import Matches, PassageIndex, Passages, window_for
+from samebits.data.passages import Matches, PassageIndex, Passages, window_for, without_overlaps
 from samebits.data.tokens import InMemoryTokens, Tokens
 from samebits.errors import Refused
 
@@ -243,6 +243,9 @@ class _File(NamedTuple):
         is_table = width > self.dataset.fields["inputs"].shape[0]
         window = window_for(tokens, width if is_table else None)
         firsts = self.dataset.are_firsts((self.name, self.first), len(tokens))
+        if is_table:
+            kept = without_overlaps(tokens, width, window)
+            tokens, targets, firsts = tokens[kept], targets[kept], firsts[kept]
         end = self.dataset.end
         if end is None and not self.dataset.masks and self.last in lasts:  # A chat's ends a turn.
             end = self.last
