@@ -56,6 +56,7 @@ class Waits:
         self._limit = max(patience, WORTH_A_LOSS)
         self._debts = StoreDebts()
         self._seen_at = 0.0
+        self._shared_until = 0.0  # while a standstill may be the rest of one that most hosts had
         self._stalled_at: float | None = None
         self._owes_since: dict[str, float] = {}
         self._rebuilders: set[str] = set()
@@ -91,7 +92,10 @@ class Waits:
         debtors = self._debts.beyond_chance(factor * self._limit, hosts)
         slow = {name: late[name] for name in debtors if name in late}
         self._named.update(slow)
-        is_own = are_few(len(still), len(hosts) - len(still))
+        standing = sum(x > min(self._patience, self._watchdog) for x in still.values())
+        if standing and not are_few(standing, len(hosts) - standing):
+            self._shared_until = now + self._patience  # Hosts don't all get on again at once.
+        is_own = are_few(len(still), len(hosts) - len(still)) and now >= self._shared_until
         longest = self._watchdog * (1 if is_own else STORE_WATCHDOGS)
         stuck = [name for name, seconds in still.items() if seconds > longest]
         cut_off = self._cut_off(hosts, loads, now)

@@ -56,3 +56,11 @@ def test_one_that_stores_its_files_between_its_failures_stays():
         host.ranks.trouble("error", "Can't write a shard.", Unavailable.exit_code)
         go_on(world, 8)
     assert host.name in world.promises.at_work and not host.result
+
+
+def test_the_last_host_to_get_through_a_slow_spell_of_the_store_stays():
+    world = training(watchdog=WATCHDOG)
+    for later, host in enumerate(world.hosts):
+        hold_uploads(world, host, 2.5 * WATCHDOG + later / 2)
+    go_on(world, 3, seconds=4 * WATCHDOG)
+    assert not world.promises.changes and (fleets(world), restarted(world)) == ([1], set())
