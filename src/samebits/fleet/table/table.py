@@ -185,6 +185,7 @@ class FleetTable:
             if not has_all and now < self._roll_call_until:
                 return
             self._end_the_roll_call()
+            self._compare_committed_leaves(now)
         self._place_shards()
         if self.lacks_room:
             self._whole, self._to_drop = None, {}
@@ -311,6 +312,13 @@ class FleetTable:
         for shard, owner in enumerate(self._taken_over):
             if owner.host in self._hosts and not self._hosts[owner.host].had_a_table:
                 self._owners.renew(shard, owner.host)
+
+    def _compare_committed_leaves(self, now: float) -> None:
+        """The last leader may have seen two results during a commit, and never logged that."""
+        reported = (leaf.id for host in self._hosts.values() for leaf in host.report.leaves)
+        committed = (id for id in reported if 0 < id.step <= self.step)
+        self._leaves.open({id: self._spec.leaves(id.step) for id in committed})
+        self._leaves.note(self._hosts.values(), now)
 
     def _paced_cores(self) -> dict[str, float]:
         """Of the hosts that stay."""

@@ -1,10 +1,12 @@
 """What a change of leader costs, and what the loss of all hosts leaves undone."""
 
 import pytest
+from msgspec.structs import replace
 
 from samebits.cluster.protocol import messages as m
 from samebits.cluster.protocol.requests import Append
-from samebits.store.log.entries import Generation
+from samebits.config import Checkpoints
+from samebits.store.log.entries import Generation, Redone, Saved
 from tests.cluster.protocol.fleet.scenes import (
     a_fleet,
     an_owner,
@@ -85,3 +87,25 @@ def test_the_next_start_finishes_a_last_save_that_lost_all_hosts(until, is_serve
         1 + is_served,
     )
     assert {host.result for host in hosts} == {m.Outcome(8, 8, "until" if until else "finished")}
+
+
+def test_a_difference_that_a_lost_leader_saw_during_its_last_commit_is_logged():
+    def perform(request):
+        real(request)
+        if isinstance(request, Append) and isinstance(request.entry, Saved) and leader.alive:
+            step = request.entry.checkpoint.step
+            hosts = [x.ranks.toy for x in members(world)]
+            toy, key = next((x, k) for x in hosts for k in x.leaves if k[0].step == step)
+            other = next(x for x in hosts if x is not toy)
+            other.leaves[key], other.parcels[key] = toy.leaves[key], toy.parcels[key]
+            result = other._result
+            other._result = lambda leaf: replace(result(leaf), loss=4.0 if leaf == key[1] else 3.0)
+            leader.kill()
+
+    world = training(3, checkpoint=Checkpoints(seconds=1e6))
+    with_leaves_of(world, 1.5)
+    go_on(world, 2)
+    leader, last = world.leader, world.promises.step + 1
+    real, leader._perform = leader._perform, perform
+    assert world.run(30, lambda: any(isinstance(x, Redone) for x in world.promises.entries))
+    assert world.promises.step == last
