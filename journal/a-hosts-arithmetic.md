@@ -71,15 +71,19 @@ Lockstep shares the loop for differences and the decoder. With AVX2 the first ro
 A usual real owner took 2.5 s from the decision to its last update, where its 10 core-seconds need 1.3. About 0.5 s of that is the last matrix's elementwise passes, on one core.
 **The last owner took 5.7 to 7.6 s.** In each of ten steps it had lost 3.4 to 4.8 cores to other tenants, and mostly owned a single large matrix. So the chain's seconds are a matter of who owns what.
 
-**Stretches on all cores: failed.** [The patch](experiments/stretches-on-all-cores.patch) gives a large matrix's stretches to the tiles' threads. These are seconds without Newton-Schulz on four cores, which idle-class spinners kept awake:
+**Stretches on all cores: not kept.** [The patch](experiments/stretches-on-all-cores.patch) gives a large matrix's stretches to the tiles' threads. These are seconds without Newton-Schulz on four cores, which idle-class spinners kept awake:
 
 | CPU / wall | In the lane | On all cores |
 |---|--:|--:|
 | one matrix of 18 million values | 0.24 / 0.25 | 0.41 / 0.22 |
 | two | 0.60 / 0.41 | 0.86 / 0.40 |
 | one, in stretches three times as long | 0.46 / 0.54 | 0.57 / 0.26 |
+| one, with no spinners | 0.28 / 0.28 | 0.41 / 0.35 |
+| one, later, when the machine had half the load | 0.24 / 0.24 | 0.41 / 0.16 |
+| the same with no spinners | 0.23 / 0.23 | 0.35 / 0.14 |
 
-Without the spinners it was slower than the lane. A stretch gives up the interpreter's lock about 58 times, and futex calls were a sixth of the samples.
+So it saves 0.1 s a matrix on sound cores, for over half as much CPU time again, and may lose on robbed ones, whose owners are the last.
+A stretch gives up the interpreter's lock about 58 times, and futex calls were a sixth of the samples.
 
 **One native call for a stretch isn't the cure that [the earlier entry](fleet-cpu.md#the-update-was-bound-by-the-interpreters-lock) hoped for.** By my count it would replace 15 of those 58 calls, and repeat the optimizer's rules in C. About 40 are for BLAKE3, one for each block, and for XXH3, which are libraries.
 So I didn't build it, and the update on 9 to 15 hosts is as it was. What stands in the way is the digest's call for each block, under one interpreter's lock. Owners in several processes, or an interpreter without that lock, would lift it.
