@@ -211,10 +211,14 @@ class Graph(Data, frozen=True, dict=True):
         return frozenset(hidden - outer)
 
     @cached_property
+    def trained_values(self) -> int:
+        """With any padding."""
+        return sum(math.prod(info.shape) for info in self.parameters if info.trainable)
+
+    @cached_property
     def is_mostly_frozen(self) -> bool:
         """Whether at most a sixteenth of its values are trained, as with adapters."""
-        sizes = [(math.prod(info.shape), info.trainable) for info in self.parameters]
-        return 16 * sum(size for size, trains in sizes if trains) <= sum(size for size, _ in sizes)
+        return 16 * self.trained_values <= sum(math.prod(info.shape) for info in self.parameters)
 
     @cached_property
     def types(self) -> tuple[Type, ...]:

@@ -1,5 +1,6 @@
 """The host process: it passes the leader's table and other hosts' requests to its parts."""
 
+import gc
 import socket
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -37,6 +38,10 @@ from samebits.transport.key_pairs import KeyPair
 DIFFERENCES_IN_MEMORY = 0.25  # of the shape's `spool_bytes`
 MOST_RECYCLED = 8 << 30  # of freed pages. A commit frees about half of what the shape allows.
 
+# A step's objects grow with its shards, and so would the number of full garbage collections.
+# So each of those waits for one partial collection for every so many shards.
+SHARDS_A_COLLECTION = 64
+
 
 class Identity(NamedTuple):
     """How a host proves its `name` to the other hosts of its `fleet`."""
@@ -71,6 +76,8 @@ class HostProcess:
         shape, shards = memory.shape, shards_of(job.spec)
         cores = shape.ranks * shape.threads
         recycling.keep(min((shape.owner_bytes + shape.spool_bytes) // 2, MOST_RECYCLED))
+        young, middle, old = gc.get_threshold()
+        gc.set_threshold(young, middle, max(old, len(shards) // SHARDS_A_COLLECTION))
         self._loop, self._me, self._note_move = loop, me.name, note_move
         self._table = Table(Serial(), 0)
         self._moves, self._is_advancing = 0, False

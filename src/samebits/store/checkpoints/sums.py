@@ -54,8 +54,7 @@ def _hash_of(spec: Spec) -> str:
 
 
 def _run_blocks(spec: Spec) -> int:
-    values = sum(math.prod(info.shape) for info in spec.graph.parameters if info.trainable)
-    return min(max(int(RUN_SHARE * values / BLOCK_ELEMENTS), 1), MOST_RUN_BLOCKS)
+    return min(max(int(RUN_SHARE * spec.graph.trained_values / BLOCK_ELEMENTS), 1), MOST_RUN_BLOCKS)
 
 
 def blocks_by_shard(spec: Spec) -> dict[int, str]:
