@@ -38,6 +38,7 @@ class ProcessChecks:
         self._due: dict[Kind, None] = {}
         self._batches = deque[Batch]()
         self._worked = turn
+        self._turns: Turns | None = None  # Every report needs them, and they seldom change.
         self.others = self.lapsed = 0
 
     @property
@@ -46,14 +47,19 @@ class ProcessChecks:
 
     @property
     def turns(self) -> Turns:
-        return self._coverage.turns(self._called)
+        if self._turns is None:
+            self._turns = self._coverage.turns(self._called)
+        return self._turns
 
     def owes(self, turn: int) -> bool:
         """Whether it holds the sweeps back for want of work."""
         return turn - self._worked >= IDLE_STEPS and (bool(self._due) or not self.others)
 
     def note_calls(self, kinds: Iterable[Kind], turn: int) -> None:
+        known = len(self._called)
         self._called |= dict.fromkeys(kinds, turn)
+        if len(self._called) > known:
+            self._turns = None
 
     def begin_step(self, turn: int, chosen: Iterable[Kind]) -> None:
         self._due |= dict.fromkeys(kind for kind in chosen if kind in self._called)
@@ -61,6 +67,7 @@ class ProcessChecks:
         for kind in [each for each in self._due if self._called[each] < oldest]:
             del self._due[kind]
             self.lapsed = max(self.lapsed, self._called.pop(kind) + STEPS_AHEAD)
+            self._turns = None
         if self._worked < oldest:
             self.lapsed = max(self.lapsed, self._worked + STEPS_AHEAD)
             self.others = turn
@@ -91,3 +98,4 @@ class ProcessChecks:
         while self._batches and not self._batches[0].awaited:
             batch = self._batches.popleft()
             self._coverage.add(batch.turn, batch.kinds)
+            self._turns = None

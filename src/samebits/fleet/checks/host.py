@@ -52,6 +52,8 @@ class HostChecks:
         self._judging = Judging(loop, spec, me, peers, changed, differed, fail)
         self._schedule = Schedule(budget, earlier)
         self._processes: dict[int, ProcessChecks] = {}  # by rank, from the first table on
+        self._parts: list[tuple[Turns, int]] = []  # from which `_turns` was worked out
+        self._turns: Turns = {}
         self._seeds = itertools.count()
         self._generation = self._turn = self._agreed = 0
         self._began: float | None = None  # None in the first step, which earns no checks
@@ -95,8 +97,10 @@ class HostChecks:
         processes = self._processes.values()
         if owner := self._processes.get(HOST_PROCESS):
             owner.note_calls(self._owner.kinds, self._turn)
+        if (parts := [(each.turns, each.others) for each in processes]) != self._parts:
+            self._parts, self._turns = parts, on_all(parts)
         return m.Checked(
-            on_all([(each.turns, each.others) for each in processes]),
+            self._turns,
             min((each.others for each in processes), default=0),
             self._agreed,
             max((each.lapsed for each in processes), default=0),
