@@ -1,12 +1,12 @@
 """Plays a plan of hosts' lives against the table, and counts what the hosts deliver."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
-from benchmarks.simulated.host import HASHES, Host, Job
+from benchmarks.simulated.host import HASHES, Host, Job, Network
 from benchmarks.spot.schedule import Life
 from samebits.fleet import messages as m
 from samebits.fleet.table.hosts import FleetHost
@@ -15,19 +15,23 @@ from samebits.fleet.table.table import FleetTable
 from samebits.store.log.parts import Checkpoint
 
 PATIENCE, WATCHDOG, SILENCE = 15.0, 600.0, 3.0
-LOG_SECONDS, ADMISSION_SECONDS = 3.0, 28.0
+LOG_SECONDS = 3.0  # from a step's last update until hosts hear of its commit
+ADMISSION_SECONDS, FIRST_WEIGHTS = 28.0, 11e-9  # The second is for each value.
 FIRST_STEP, STEPS_A_BASE = 10, 9
-QUIET_TICKS = 4  # after which the table advances without news. It takes most of the time.
 UNCOUNTED = 3  # steps, after which the plan begins
 
 
 class Outcome(NamedTuple):
-    """`spent` has the hosts' seconds by what they did, up to the last commit."""
+    """`spent` has the hosts' seconds by what they did, up to the last commit.
+
+    `phases` has when each host or leaf reached each, in each step, since that step opened.
+    """
 
     share: float
     steps: list[float]
     spent: Counter[str]
     left_out: int
+    phases: dict[str, list[list[float]]]
 
 
 class Fleet:
@@ -36,9 +40,10 @@ class Fleet:
         self._digest = digest_of([HASHES] * len(job.sizes))
         self._chain: tuple[Checkpoint, ...] = (Checkpoint(FIRST_STEP, 1, self._digest, ""),)
         self.table = FleetTable(job.spec, "h0", 1, 1, self._chain, 10_000, PATIENCE, WATCHDOG, 0.0)
-        self.hosts: dict[str, Host] = {}
+        self._network = Network()
+        self.hosts = self._network.hosts
         self.now, self._start, self._committed_at = 0.0, math.inf, math.inf
-        self._tick = max(job.leaf_seconds / 200, 0.5)
+        self._tick = max(job.leaf_seconds / 100, 0.25)
         self._left_out: dict[str, float] = {}
         self._gone: set[str] = set()
         self._commits: list[tuple[float, float, Counter[str]]] = []
@@ -49,22 +54,32 @@ class Fleet:
         while not (self._commits and self._commits[-1][0] > self._start + seconds):
             self.now += self._tick
             self._come_and_go()
-            has_news = self.now % (QUIET_TICKS * self._tick) < self._tick
             for name, host in self.hosts.items():
-                before = host.doing
                 host.tick(self.now, self._tick)
                 self._spent[host.doing] += self._tick
-                self._solo_leaves += self._tick / host.slowness / self._job.leaf_seconds
-                self.table.on_report(name, report := host.report(self.now), self.now)
-                has_news |= host.has_news(report, before)
-            if has_news or self.now >= self._committed_at:
-                self._lead()
+                self._solo_leaves += self._tick * host.machine.in_passes / self._job.leaf_seconds
+                self.table.on_report(name, host.report(self.now), self.now)
+            self._lead()
             if self.table.failure or self.now > min(self._start, 10_000) + 3 * seconds:
                 raise RuntimeError(f"stuck after step {self.table.step}") from self.table.failure
         times, solo, spent = zip(*self._commits[UNCOUNTED - 1 :], strict=True)
         steps = [b - a for a, b in pairwise(times)]
         share = len(steps) * self._job.spec.leaves(FIRST_STEP) / (solo[-1] - solo[0])
-        return Outcome(share, steps, spent[-1] - spent[0], len(self._left_out))
+        return Outcome(share, steps, spent[-1] - spent[0], len(self._left_out), self._phases())
+
+    def _phases(self) -> dict[str, list[list[float]]]:
+        reached = defaultdict[tuple[str, int], dict[str, float]](dict)
+        for name, host in self.hosts.items():
+            for (what, step), at in host.moments.items():
+                phase, _, leaf = what.partition(" ")
+                times = reached[phase, step]
+                times[leaf or name] = min(times.get(leaf or name, at), at)
+        phases = defaultdict[str, list[list[float]]](list)
+        for (phase, step), times in reached.items():
+            opening = step - self._job.spec.open_steps - FIRST_STEP - 1
+            if opening >= UNCOUNTED and step <= self.table.step:
+                phases[phase].append([at - self._commits[opening][0] for at in times.values()])
+        return phases
 
     def _since(self, moment: float) -> float:
         return math.inf if moment == -math.inf else self.now - self._start - moment
@@ -74,9 +89,9 @@ class Fleet:
             if self._since(life.taken) >= 0:
                 self.hosts.pop(name, None)
             elif self._since(life.comes) >= 0 and name not in self.hosts:
-                wait = ADMISSION_SECONDS + self._job.first_weights_seconds
+                wait = ADMISSION_SECONDS + FIRST_WEIGHTS * self._job.values
                 ready_at, seed = self.now + wait * (life.comes >= 0), f"{self._seed}{name}"
-                self.hosts[name] = Host(name, self._job, self.hosts, seed, ready_at)
+                self.hosts[name] = Host(name, self._job, self._network, seed, ready_at)
 
     def _members(self) -> Iterator[FleetHost]:
         for name, life in self._lives.items():
