@@ -287,7 +287,7 @@ def stragglers(config):
         real(stream, order, *more)
 
     def can_take(table, host, leaves, leaf, now, real=Leaves._can_take):
-        if (can := real(table, host, leaves, leaf, now)) and leaves.seconds_left(leaf, 0, now):
+        if (can := real(table, host, leaves, leaf, now)) and leaves.seconds_left(leaf, now):
             _note_reached("backups by progress", config)
         return can
 

@@ -101,7 +101,7 @@ def test_an_idle_host_that_owes_checks_gets_a_leaf_which_nobody_awaits(owes):
     world = running(hosts=2 * LEAVES)
     idle = world.hosts[world.join(leaf_seconds=1000)]
     world.run(1)
-    world.table._hosts[idle.name].leaf_seconds = 1000
+    world.table._hosts[idle.name].note_leaf(1000, world.now)
     idle.checked = m.Checked(owes=owes)
     world.run_to(7, limit=60)
     assert any(name == idle.name for *_, name in world.passes) == owes

@@ -33,8 +33,11 @@ class HostView:
     unseen_claims: list[Claim] = field(default_factory=list)
     told: Serial = field(default_factory=Serial)
     had_a_table: bool = False  # of an earlier leader's, so that its tenures are of this stay
+    has_had_weights: bool = False
     unanswered: int = 0  # the length of its reports since its last table
     leaf_seconds: float = 0.0  # of its last leaf
+    timed_at: float = -math.inf  # when that was
+    lag: float = 0.0  # from its last leaf's end until its frames had arrived
     mean_seconds: float = 0.0  # of its last few
 
     @property
@@ -53,7 +56,8 @@ class HostView:
     def room(self) -> int:
         return self.report.room - len(self.unseen_claims)
 
-    def note_leaf(self, seconds: float) -> None:
+    def note_leaf(self, seconds: float, now: float) -> None:
+        self.timed_at = now
         mean = self.mean_seconds or seconds
         self.leaf_seconds, self.mean_seconds = seconds, mean + (seconds - mean) / _LEAVES_IN_A_MEAN
 
@@ -64,6 +68,7 @@ class HostView:
         if report.moves != self.report.moves or report.facts:
             self.moved_at = now
         self.report = report
+        self.has_had_weights |= bool(report.ready)
         self.unanswered += report.length
         self.unseen_claims = [claim for claim in self.unseen_claims if claim.serial > report.seen]
         return True

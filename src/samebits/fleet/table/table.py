@@ -356,7 +356,8 @@ class FleetTable:
         )
         if self._may_even_out and not self.lacks_room:
             # A joiner's link is busy with its first weights, and an unsaved shard has two states.
-            ready = {x: n for x, n in started.items() if x in owning or self._hosts[x].report.ready}
+            warm = owning | {x for x in started if self._hosts[x].has_had_weights}
+            ready = {x: n for x, n in started.items() if x in warm}
             earlier = (save for save in self._saves.wanted() if save.step < self.step)
             unsaved = {shard for save in earlier for shard in save.missing}
             self._owners.even_out(ready, lambda x: x not in unsaved and self._status.has_state(x))

@@ -48,13 +48,14 @@ def a_total(world, wrong, other):
 
 
 def a_leaf(world, wrong, other):
-    """The other host is slow, so that a backup computes its leaf too."""
+    """The other host computes the wrong one's leaves too, as a backup would."""
     leaves, toy = (
         world.leader.agent._election.leader._monitor.tracker.table._leaves,
         wrong.ranks.toy,
     )
     toy._result = lambda leaf, real=toy._result: replace(real(leaf), loss=4.0)
-    toy.leaf_seconds *= 8
+    takes = toy._take, other.ranks.toy._take
+    toy._take = lambda *parcel: [take(*parcel) for take in takes]
     assert world.run(30, lambda: leaves.difference)
 
 
