@@ -35,3 +35,11 @@ def test_a_delay_that_a_long_step_hides_moves_no_pace_much():
     paces = Paces()
     step(paces, {"a": USUAL, "b": USUAL, "c": 1.3 * USUAL}, seconds_of_passes=600)
     assert paces.of["c"] > 0.96
+
+
+def test_a_host_whose_leaves_are_slow_has_a_low_pace_though_it_owns_nothing():
+    paces = Paces()
+    paces.behind = {"a": 0, "b": 0, "c": 2 * USUAL}
+    for _ in range(6):
+        step(paces, {"a": USUAL, "b": USUAL}, seconds_of_passes=2 * USUAL)
+    assert paces.of["a"] == 1 and 0.5 < paces.of["c"] < 0.56

@@ -212,6 +212,11 @@ class Leaves:
         tries = (each for each in self.tries.values() if each.id.step <= last_step)
         return sum(each.count - len(each.coming_at) for each in tries) * self.usual_seconds
 
+    def behind(self, hosts: Iterable[HostView], now: float) -> dict[str, float]:
+        """How much longer than usual each host would need for a leaf."""
+        usual, seconds = self.usual_seconds, self._next_seconds(list(hosts), now)
+        return {name: max(each - usual, 0) for name, each in seconds.items()}
+
     def is_awaited(self, host: str) -> bool:
         """Whether some total lacks a leaf that this host is bringing."""
         tries = self.tries.values()

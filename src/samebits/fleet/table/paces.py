@@ -14,10 +14,15 @@ LEAST_PACE, MOST_PACE = 0.2, 1.2  # A faster host has no more memory.
 
 
 class Paces:
-    """`of` has each owner's speed in its last few updates, where the usual one's is 1."""
+    """`of` has each host's speed in its last few steps, where the usual one's is 1.
+
+    It also falls with the seconds by which a host's leaf is `behind` the usual one. That keeps a
+    slow host from getting back what it gave away, when no update shows its speed any more.
+    """
 
     def __init__(self) -> None:
         self.of: dict[str, float] = {}
+        self.behind: Mapping[str, float] = {}
         self.usual_seconds = math.inf  # of the last step's updates
         self._loads: Mapping[str, int] = {}  # in work
         self._since: dict[str, float] = {}  # for those at work
@@ -39,7 +44,9 @@ class Paces:
         noise = NOISE_SECONDS + NOISE_OF_PASSES * seconds_of_passes
         self.usual_seconds = median_low(timed.values() or [math.inf])
         before, self.of = self.of, {}
-        for name, seconds in timed.items():
-            pace = (usual * self._loads[name] + noise) / (seconds + noise)
+        for name in timed.keys() | self.behind.keys():
+            pace = 1 / (1 + self.behind.get(name, 0) / (seconds_of_passes + noise))
+            if name in timed:
+                pace *= (usual * self._loads[name] + noise) / (timed[name] + noise)
             self.of[name] = min(max(math.sqrt(before.get(name, 1) * pace), LEAST_PACE), MOST_PACE)
         self._since, self._seconds = {}, {}

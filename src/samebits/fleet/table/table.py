@@ -213,6 +213,7 @@ class FleetTable:
             self._saves.make_way(len(work.updating), len(work.done), at_the_store, now)
         loads = {name: load.work for name, load in self._owners.loads().items()}
         here, following = self._hosts.keys(), self._steps.next
+        self._paces.behind = self._leaves.behind(self._hosts.values(), now)
         self._paces.note(work.updating & here, work.done & here, loads, now)
         leaves = self._leaves.tries.get(following.id) if following else None
         self._to_drop = self._waits.to_drop(self._hosts, loads, work, leaves, now)
