@@ -10,7 +10,7 @@ The fleet's step goes on through changes, and needs the opposite of each.
 ## Choices
 
 **Chunks on one link, not a second link for urgent messages.** A second link is simpler, but a short answer would still wait behind a long one, and a slow frame would look like no move at all.
-The link gets one chunk of 512 KiB at a time, and the kernel may hold as much unsent, so that is what an urgent message waits for.
+The link gets one chunk of 512 KiB at a time, and the kernel may hold as much unsent, so that is what an urgent message waits for. [late-frames.md](late-frames.md) later doubled the chunks, and gave requests ranks.
 
 **The limit counts requests until they are answered:** 64 MiB in all, and 16 MiB for a peer. An owner answers once it has added a frame, so a slow owner slows its senders with no other mechanism.
 It also bounds the payloads in memory, which are made on two threads when their turn comes. We haven't measured these sizes on a real network. An owner has no limit of its own, and can get that much from each peer at once.
