@@ -50,6 +50,7 @@ I had expected the limits to matter, and all senders hitting one owner at once. 
 - **Ranks.** A sender starts its request of the lowest rank, whatever its peer, and a receiver gives room to the lowest first. Requests of a higher rank don't count against a peer's limit, or two unanswered pieces would still hold up a frame.
 - **A large request asks for room before it takes its place on the link.** Its header used to go first, and everything behind it then waited for that owner's intake.
 - **Pieces rank with the frames of the third step after their turn.** With a rank of their own behind all frames, a host that always has a backlog would never be checked.
+- **A handed state ranks with the next commit's frames.** Ahead of them, an heir's fetches would fill its common limit, and keep its frames from the idle direction of its link. I didn't time that.
 - **A check of the working copy goes before the moves** that wait for the same threads.
 
 ## The main thread

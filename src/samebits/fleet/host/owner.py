@@ -204,9 +204,9 @@ class Owner:
             self._peers.request(held.awaits, request, tuple, nbytes, on_answer, give_up)
 
     def _fetch_state(self, donor: str, request: t.FetchState) -> Future[Bytes]:
-        """For any thread."""
+        """For any thread. It takes turns with the next commit's frames, which go the other way."""
         piece, nbytes = Future[Bytes](), request.stop - request.start
-        send = Requests(self._peers).send
+        send = partial(Requests(self._peers).send, rank=self._shared.commit.step + 1)
         self._loop.soon(
             lambda: send(donor, request, list, nbytes, lambda _, x: piece.set_result(x))
         )
