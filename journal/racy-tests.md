@@ -86,3 +86,14 @@ The new check of a save before a held-out pass can't see the ranks' stopwatch. I
 
 The hunts ran 8 or 9 workers on 6 cores, at times beside compilers and storms. The first had `tests/fleet`, `tests/promises` and `test_peers.py`, and met the second and third failures above.
 The second had 199 process tests of the fleet, of inference across hosts and of kept state, and all passed. The third had the storms and the newest tests, and met the fourth failure. Each ran once.
+
+## The third hunt
+
+CI refused a round for `test_the_generation_outlasts_the_outage`, and that was [the product's fault](bugs/stores_outage_is_charged_to_a_sound_host.md). The rules that leave out slow hosts were new, so this hunt also logged every debt of over 2 s. That shows a near miss in a test that passes.
+
+169 tests with real processes ran once, on four cores beside four busy sessions. Only hosts that a test had paused, held or cut off ran up such a debt. The nearest to its limit was a paused host process, with 12 s of 15. One test failed.
+
+| Failure | Cause | How it was shown | Now |
+|---|---|---|---|
+| `test_shards_that_fit_nowhere_wait_for_enough_joiners` got no notice. | Its first host began alone, and so took all shards, beyond the capacity that the test gives it. The two survivors then had room. | It failed alike with two hosts started 20 s late, and passed so with the fix. | `FleetRun.begin` has the first generation wait for all its hosts. |
+| Two cases of `test_the_sanitizers_find_nothing` hit their 900 s. | They ran in the login session of pytest's workers, and Linux shares cores among sessions. | On crowded cores, four busy programs got 0.04 of a core each in a shared session, and about 0.26 each in their own. | Their builds and runs have sessions of their own. |

@@ -37,7 +37,11 @@ class FleetRun(Run):
         assert self.state.saved == step
 
     def begin(self, count, ranks=1, **settings):
-        """So many hosts, once all have had a part in a step. The leader is the first."""
+        """So many hosts, once all have had a part in a step. The leader is the first.
+
+        They begin together. A host that began alone would own all shards for some steps.
+        """
+        self.trap("begin with").write_text(str(count))
         hosts = self.hosts(count, ranks=ranks, **settings)
         self.works_on(hosts)
         leader = self.state.current.leader

@@ -47,7 +47,6 @@ def test_a_killed_host(run, copies):
 def test_shards_that_fit_nowhere_wait_for_enough_joiners(run):
     values = sum(shard.size for shard in shards_of(load(CONFIG, run.overrides)[0].spec))
     run.shape(capacity=int(0.49 * values))
-    run.trap("begin with").write_text("3")  # A host that began alone would hold more than that.
     *survivors, lost = run.begin(3)
     before = processes_of(*survivors)
     signal_all(signal.SIGKILL, lost)
