@@ -472,8 +472,9 @@ def forget_who_has_gone(entries):
 
 
 def open_a_step_more(record):
+    """One after the step ahead."""
     for event in events(record, "opened"):
-        event["steps"] += [step + 1 for step in event["steps"]]
+        event["steps"] += [step + members.NAMED_STEPS for step in event["steps"][:1]]
 
 
 FLEET_DOCTORS = [
