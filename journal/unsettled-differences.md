@@ -35,4 +35,6 @@ I built only the last. A new leader also logs a step that its hosts found not fi
 
 A recheck's difference is logged as soon as it is seen, even while the jury runs on for its spot checks. An earlier try at that was undone, because one schedule of the search then voided sound steps. [A vote of three](a-vote-of-three.md) has the cause.
 
-One write's time remains. If the leader is lost before that write lands, and no live host has the report, it is gone. A recheck's steps then stay unproven, and are rechecked again.
+Only a fleet's leader sees a leaf with two results, a missed digest or a total that is not finite, and a commit may be holding up the log just then. A model developer saw a leaf's evidence die with its leader in that way. So the leader tells all hosts at once, and they repeat it to the next leader.
+
+One write's time remains for a redone or rechecked step that differs. If the leader is lost before that write lands, its jury is not put in doubt. The step is computed again.

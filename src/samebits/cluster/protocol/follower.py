@@ -37,6 +37,7 @@ class Follower:
         self._has_ranks = False
         self._orders = Orders(0)
         self._trouble: m.Trouble | None = None
+        self._witnessed: m.Trouble | None = None
         self._plan: GenerationPlan | None = None
         self._fleet_plan: GenerationPlan | None = None  # that a fleet's processes here began with
         self._led_at = 0.0  # when a leader was last heard, or for a leaver one with a generation
@@ -136,6 +137,8 @@ class Follower:
                 self._begin(plan)
             case Table() if self.fleet and message.serial.generation == self._running:
                 context.actions.append(message)
+            case m.Witness(trouble):
+                self._witnessed = trouble
             case m.Dropped():
                 self.halt(was_dropped=True)
             case m.Committed():
@@ -312,6 +315,7 @@ class Follower:
         self._began = self._context.now
         self._first_generation = self._first_generation or plan.generation
         self._plan, self._reports = plan, 0
+        self._witnessed = None
         self._probe_later()
         self.step, self.saved = max(self.step, plan.step), plan.step
         self._context.actions.append(Show(plan))
@@ -364,6 +368,7 @@ class Follower:
                 ran=self._ran,
                 fleet=self.fleet,
                 write_seconds=self._write_seconds if reaches_store else None,
+                witnessed=self._witnessed,
             )
         )
 

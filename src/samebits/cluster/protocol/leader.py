@@ -228,8 +228,6 @@ class Leader:
         self._admission.review(self._log.state.amended_keys)
         self._gatherer.note_failed_tests()
         self._policy.take_back_readmitted(self._log.state)
-        if monitor:
-            self._referee.keep_leaf(monitor.tracker)
         may_write = not (self._log.busy or self.result)
         if may_write and self._referee.log_news(monitor.tracker if monitor else None):
             return
@@ -238,6 +236,7 @@ class Leader:
             return
         if committer:
             committer.advance()
+            self._referee.keep_evidence(committer.tracker)
         if monitor and monitor.needs_a_faster_leader():
             self._step_down_for_slow_commits()
             return

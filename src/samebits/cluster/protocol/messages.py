@@ -143,7 +143,7 @@ class Trouble(Struct, frozen=True, tag=True):
     A rank that `miscomputed` got a known answer wrong, as in its self-test.
     An heir with a `missed_hash` rebuilt other bits than those of the committed `step`.
     An owner with `wrong_sums` has a total that doesn't match its frames. If it then failed a
-    test of its own, it `adds_wrongly`.
+    test of its own, it `adds_wrongly`. A leaf with two results gives a leader `different_sums`.
     """
 
     generation: int
@@ -157,6 +157,7 @@ class Trouble(Struct, frozen=True, tag=True):
     wrong_sums: bool = False
     adds_wrongly: bool = False
     part: Checkpoint | None = None
+    different_sums: bool = False
 
     @property
     def is_wrong_result(self) -> bool:
@@ -247,7 +248,7 @@ class Pong(Struct, frozen=True, tag=True):
     many seconds in all for heartbeats that were late. `finding` is the last that its ranks made.
     With `store_hangs`, its ranks are quiet, and the store doesn't answer this host. With
     `reaches_store`, it has just written there, which took `write_seconds`. It has the processes of
-    that `fleet`.
+    that `fleet`. It repeats what it has `witnessed` until its next generation begins.
     """
 
     serial: int
@@ -272,6 +273,7 @@ class Pong(Struct, frozen=True, tag=True):
     seconds_left: float | None = None  # if it is `leaving`, and its cloud has named a deadline
     fleet: int = 0
     write_seconds: float | None = None
+    witnessed: Trouble | None = None
 
 
 class Begin(Struct, frozen=True, tag=True):
@@ -319,6 +321,12 @@ class LeftOut(Struct, frozen=True, tag=True):
     seconds: float
 
 
+class Witness(Struct, frozen=True, tag=True):
+    """From a fleet's leader: only I have seen this, so tell the next in case I can't log it."""
+
+    trouble: Trouble
+
+
 class Dropped(Struct, frozen=True, tag=True):
     """From the leader: the fleet goes on without you, so end your processes."""
 
@@ -358,7 +366,7 @@ Progress = Ready | Stepped | WeightsArrived | Written
 Message = (
     Hello | Ping | Pong | Begin | Committed | Notice | Dismiss | Resign | Probe | Bye
     | Challenge | OtherStore | LeftOut | Barred | Voided | Ready | Stepped | Written | Stacks
-    | Summed | WeightsArrived | Dropped | Table | Report
+    | Summed | WeightsArrived | Dropped | Table | Report | Witness
 )  # fmt: skip
 
 

@@ -66,6 +66,7 @@ class Referee:
         self._failures_heard: set[tuple[str, int]] = set()  # of self-tests: host and generation
         self.turns, self.reported = Turns(), Reported()
         self._disputed: Tracker | None = None  # whose leaf or step with two results is in the log
+        self._witnessed: Tracker | None = None  # of whose trouble all hosts have been told
         self._mended: tuple[Checkpoint, ...] | None = None  # until a recheck has lacked a start
         self._too_few: Jury | None = None  # the machines among which a recheck found no jury
         self._put_off(())
@@ -102,6 +103,9 @@ class Referee:
             self._dispute_total(*total, tracker, pongs)
         elif isinstance(tracker, FleetTracker) and self.has_unlogged_leaf(tracker):
             self._dispute_leaf(tracker)
+        elif not tracker and (leaf := self._witnessed_leaf()):
+            self._halt()
+            self._act_on(rulings.Ruling(leaf))
         elif isinstance(tracker, RecheckTracker) and (ruling := self._unlogged_ruling(tracker)):
             self._log_ruling(tracker, ruling)
         elif news := self._news_of_loads(tracker):
@@ -129,12 +133,34 @@ class Referee:
         failure = tracker.table.failure if isinstance(tracker, FleetTracker) else None
         return isinstance(failure, DifferentSums) and tracker is not self._disputed
 
-    def keep_leaf(self, tracker: Tracker) -> None:
-        """Has this machine keep such a leaf, since the store may be down until the job's end."""
-        if isinstance(tracker, FleetTracker) and self.has_unlogged_leaf(tracker):
+    def keep_evidence(self, tracker: Tracker) -> None:
+        """Tells all hosts what only a fleet's leader has seen, since a commit may hold up the log.
+
+        This machine also keeps a leaf, since the store may be down until the job's end.
+        """
+        if not isinstance(tracker, FleetTracker) or tracker is self._witnessed:
+            return
+        trouble = tracker.trouble
+        if self.has_unlogged_leaf(tracker):
             hosts, text = tracker.plan.working_hosts, str(tracker.table.failure)
             finding = wrong_hosts.finding_of_a_leaf(hosts, text, self._log.state)
             self._context.unlogged_leaf = finding
+            failure = m.Failure(text, Diverged.exit_code)
+            trouble = m.Trouble(tracker.plan.generation, "error", failure, different_sums=True)
+        if trouble:
+            self._witnessed = tracker
+            self._membership.tell_all(
+                m.Witness(replace(trouble, part=part_of(trouble, tracker.plan)))
+            )
+
+    def _witnessed_leaf(self) -> Redone | None:
+        """The dispute for a leaf with two results, which the last leader had no time to log."""
+        state = self._log.state
+        texts = [each.failure.text for each in self._troubles_in(None) if each.different_sums]
+        if not texts or new_evidence.is_answered(state):
+            return None
+        redo = Dispute(state.step + 1, texts[0], new_evidence.places_in(state))
+        return Redone(disputed=replace(redo, doubted=redo.hostnames))
 
     def _dispute_leaf(self, tracker: FleetTracker) -> None:
         """Neither result is committed, but the wrong one's host may have spoiled earlier steps."""
@@ -346,8 +372,9 @@ class Referee:
     def _troubles_in(self, tracker: Tracker | None) -> list[m.Trouble]:
         """With no `tracker`, those of the last generation, which another leader may have led."""
         generation = tracker.plan.generation if tracker else self._log.state.generation
-        reported = (member.pong.trouble for member in self._membership.members.values())
-        troubles = filter(None, (*reported, tracker.trouble if tracker else None))
+        pongs = [member.pong for member in self._membership.members.values()]
+        leaders = [tracker.trouble] if tracker else [pong.witnessed for pong in pongs]
+        troubles = filter(None, (*(pong.trouble for pong in pongs), *leaders))
         return [each for each in troubles if each.generation == generation]
 
     def _not_finite_try(self, tracker: Tracker | None) -> Unproven | None:

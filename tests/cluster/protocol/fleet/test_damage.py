@@ -117,6 +117,22 @@ def test_the_log_has_two_digests_before_any_host_is_left_out(monkeypatch):
     assert "x" in state_of(world).rechecks.doubted
 
 
+def test_the_other_hosts_keep_a_miss_that_its_leader_had_no_time_to_log(monkeypatch):
+    def has_missed():
+        leader = world.leader and world.leader.agent._election.leader
+        return leader and leader._monitor and leader._monitor.tracker.trouble
+
+    world = training(checkpoint=NO_FULL_SAVES, min_hosts=2)
+    rebuilds_wrongly(bad := resumed_on(world, "abcx"), monkeypatch)
+    assert world.run(60, has_missed)
+    world.fail_store("down", 1.0)
+    world.leader.kill()
+    for host in bad:
+        host.kill()
+    go_on(world, 1, seconds=120)
+    assert "x" in state_of(world).rechecks.doubted
+
+
 def test_a_load_that_missed_its_digest_outlasts_its_leader(monkeypatch):
     world = training(checkpoint=NO_FULL_SAVES, min_hosts=2)
     rebuilds_wrongly(bad := resumed_on(world, "abcx"), monkeypatch)

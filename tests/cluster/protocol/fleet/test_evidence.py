@@ -235,3 +235,16 @@ def test_the_leaders_machine_keeps_a_leaf_with_two_results_until_the_log_has_it(
     assert wrong.address in {host.hostname for host in leader.agent.unlogged_finding.hosts}
     world.run(TIMEOUT)
     assert wrong.address in suspected(world) and not leader.agent.unlogged_finding
+
+
+def test_a_leaf_with_two_results_outlasts_a_leader_that_could_not_write():
+    world, wrong, other, _ = a_scene()
+    a_leaf(world, wrong, other)
+    world.fail_store("down", 1.0)
+    del wrong.ranks.toy._result
+    world.leader.kill()
+    for host in wrong, other:  # Their processes could show both results again.
+        host.kill()
+    go_on(world, 3, seconds=90)
+    assert wrong.address in suspected(world)
+    assert sum(isinstance(x, Redone) and bool(x.disputed) for x in world.promises.entries) == 1
