@@ -36,7 +36,7 @@ def job_of(model: str, rows: int, *words: str) -> Job:
     settings = RECIPE | {"train.batch": rows, "train.leaf_rows": 1}
     settings["train.delay"] = int("prompt" not in words)
     spec = load(Path(__file__).parents[1] / config, settings)[0].spec
-    return Job.of(spec, *traits, "parcels" in words)
+    return Job.of(spec, *traits, "parcels" in words, "padding" in words)
 
 
 def play(fleet: str, seed: int) -> Outcome:
@@ -70,8 +70,9 @@ def describe(runs: Sequence[Outcome]) -> Iterator[str]:
 def main(fleets: tuple[str, ...], seeds: int, first_seed: int) -> None:
     """A fleet is MODEL/ROWS/HOSTS/KIND. The kind is calm, spot, or how many hosts go silent.
 
-    Add /prompt for a job without the delay, and /parcels for hosts with room for a sum. A phase's
-    seconds are those of half, of 90% and of the last, since the commit that opened the step.
+    Add /prompt for a job without the delay, /parcels for hosts with room for a sum, or /padding for
+    rows of uneven lengths. A phase's seconds are those of half, of 90% and of the last, since the
+    commit that opened the step.
     """
     with ProcessPoolExecutor(machine.core_count()) as pool:
         for fleet in fleets or FLEETS:

@@ -6,6 +6,8 @@ An owner's work and the transfers go first, and the passes get the cores that th
 import math
 from collections import deque
 from dataclasses import dataclass, field
+from random import Random
+from statistics import fmean
 from typing import NamedTuple
 
 from benchmarks.simulated.machine import CORES, Machine
@@ -38,16 +40,23 @@ class Job(NamedTuple):
     flop_seconds: float  # of one core, for Muon
     has_lanes: bool  # without which passes never pause
     has_sum: bool
+    has_padding: bool
     sizes: list[int]
     flops: list[int]
     values: int
 
     @staticmethod
-    def of(spec: Spec, leaf_seconds: float, a_flop: float, has_lanes: bool, has_sum: bool) -> "Job":
+    def of(spec: Spec, leaf_seconds: float, a_flop: float, *traits: bool) -> "Job":
         shards = shards_of(spec)
         sizes = [shard.size for shard in shards]
         flops = [optimizer.is_muon(spec, x.info) and newton_schulz.flops(x.shape) for x in shards]
-        return Job(spec, leaf_seconds, a_flop, has_lanes, has_sum, sizes, flops, sum(sizes))
+        return Job(spec, leaf_seconds, a_flop, *traits, sizes, flops, sum(sizes))
+
+    def length(self, claim: m.Claim) -> float:
+        """Of its rows, over the mean of all. With padding, rows differ up to fourfold."""
+        if not self.has_padding:
+            return 1
+        return fmean(Random(f"{claim.id.step} {x}").uniform(0.4, 1.6) for x in claim.leaves)
 
     def update_cost(self, shard: int) -> float:
         return self.flop_seconds * self.flops[shard] + UPDATING * self.sizes[shard]
@@ -74,6 +83,7 @@ class Owned:
 class Pass:
     claim: m.Claim
     left: float  # in leaves
+    length: float
     seconds: float = 0.0
     unsent: float = 0.0  # of its frames, which are 1 in all
     is_sent: bool = False
@@ -132,7 +142,7 @@ class Host:
                 self._named_at = now
             self._to_apply = {step: self._to_apply.get(step, cost) for step in steps}
             self.passes = [x for x in self.passes if x.claim.id.step in steps]
-        self.passes += [Pass(claim, claim.count) for claim in self.table.claims]
+        self.passes += [Pass(x, x.count, self.job.length(x)) for x in self.table.claims]
 
     def tick(self, now: float, seconds: float) -> None:
         self.machine.go_on(seconds)
@@ -198,7 +208,8 @@ class Host:
         self._values = sum(self.job.sizes[shard] for shard in self.owned)
 
     def _compute(self, running: Pass, now: float, seconds: float, core_seconds: float) -> None:
-        cost = CORES * self.job.leaf_seconds + CODING * self.job.values / running.claim.count
+        coding = CODING * self.job.values / running.claim.count
+        cost = CORES * self.job.leaf_seconds * running.length + coding
         made, done = running.made, min(core_seconds / cost, running.left)
         running.seconds += seconds
         running.left -= done
