@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from samebits.fleet.messages import Checked
 from tests.fleet.table.simulation import LEAF_SECONDS, LEAVES, World
 from tests.fleet.table.test_table import repeated_leaves
 from tests.fleet.table.toy_hosts import ToyHost
@@ -49,3 +50,12 @@ def test_a_host_whose_frames_are_late_counts_as_slow():
     slow._deliver = lambda: all(world.now > x + 2 for x, _ in slow.leaves.values()) and deliver()
     world.run_to(7)
     assert 4 in leaves_of(world, slow) and 6 not in leaves_of(world, slow)
+
+
+def test_a_slow_host_that_owes_checks_gets_a_spare_leaf_while_others_are_unclaimed():
+    world, slow = with_a_slow_host(LEAVES // 2, LEAF_SECONDS)
+    slow._result = lambda leaf: replace(ToyHost._result(slow, leaf), seconds=1e6)
+    slow.report = lambda: replace(ToyHost.report(slow), checked=Checked(owes=True))
+    world.hosts[world.join()]._has_weights_at = 1e6  # The table then names a step to get ready for.
+    world.run_to(7)
+    assert any(x[1].step == 6 and x[2:] == (LEAVES - 1, slow.name) for x in world.passes)

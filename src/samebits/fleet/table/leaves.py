@@ -99,7 +99,7 @@ class TryLeaves:
 
     def seconds_left_on(self, host: str, leaf: int, expected: float, now: float) -> float:
         """Without a word of its progress, a parcel that is overdue needs as long again."""
-        age = now - self.taken_at[leaf, host]
+        age = now - self.taken_at.get((leaf, host), now)  # A spare is noted only in the next look.
         if (made := self.made.get((leaf, host))) is None:
             return abs(expected - age)
         done = FORWARD + made * (1 - FORWARD)
