@@ -1,9 +1,10 @@
 """A leaf goes to a host that would finish it in time, even if that means waiting for a busy one."""
 
+import pytest
 from msgspec.structs import replace
 
 from samebits.fleet.messages import Checked
-from tests.fleet.table.simulation import LEAF_SECONDS, LEAVES, World
+from tests.fleet.table.simulation import LEAF_SECONDS, LEAVES, World, storm
 from tests.fleet.table.test_table import repeated_leaves
 from tests.fleet.table.toy_hosts import ToyHost
 
@@ -41,7 +42,7 @@ def test_a_host_that_was_slow_is_tried_again():
     world.run_to(5)
     del slow._result
     world.run_to(16)
-    assert 6 not in leaves_of(world, slow) and {15, 16} <= set(leaves_of(world, slow))
+    assert 5 not in leaves_of(world, slow) and {15, 16} <= set(leaves_of(world, slow))
 
 
 def test_a_host_whose_frames_are_late_counts_as_slow():
@@ -59,3 +60,13 @@ def test_a_slow_host_that_owes_checks_gets_a_spare_leaf_while_others_are_unclaim
     world.hosts[world.join()]._has_weights_at = 1e6  # The table then names a step to get ready for.
     world.run_to(7)
     assert any(x[1].step == 6 and x[2:] == (LEAVES - 1, slow.name) for x in world.passes)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(12))
+def test_storms_in_which_every_host_owes_checks(seed, monkeypatch):
+    def report(host, real=ToyHost.report):
+        return replace(real(host), checked=Checked(owes=True))
+
+    monkeypatch.setattr(ToyHost, "report", report)
+    storm(seed, score_every=3 * (seed % 3 == 2), delay=seed % 2, sums=0.8 * (seed % 4 == 3))

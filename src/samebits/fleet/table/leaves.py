@@ -249,9 +249,11 @@ class Leaves:
         usual, found = self.usual_seconds, {}
         usual_lag = median([host.lag for host in hosts if host.lag] or [0.0])
         for host in hosts:
-            last = host.leaf_seconds + max(host.lag - usual_lag, 0)
+            # One leaf's time may only show the length of its rows.
+            lately = (host.leaf_seconds + (host.mean_seconds or host.leaf_seconds)) / 2
+            lately += max(host.lag - usual_lag, 0)
             kept = math.exp((host.timed_at - now) / (MEMORY * usual)) if usual else 0
-            found[host.name] = last**kept * usual ** (1 - kept)
+            found[host.name] = lately**kept * usual ** (1 - kept)
         return found
 
     def _seconds_for_all(
