@@ -31,7 +31,6 @@ from samebits.fleet.host.outbox import Outbox
 from samebits.fleet.host.passes import Passes
 from samebits.fleet.host.reports import Reports
 from samebits.fleet.host.weights import WorkingCopies
-from samebits.fleet.table import leaves
 from samebits.job import Job
 from samebits.system.local_disk import SpillFile
 from samebits.transport.addresses import address_of
@@ -149,7 +148,7 @@ def install(traps):
     if not (traps / "lockstep").exists():
         switch.turn_on()
     if (traps / "no backups").exists():
-        leaves.LATE = leaves.OVERDUE = 1e9
+        switch.give_no_backups()
     if (traps / "small trees").exists():
         early_differences.BRANCHES, EarlyDifferences.on_difference = 1, on_difference
     if (traps / "late ranks").exists():
