@@ -77,6 +77,19 @@ These did worse:
 | The same in random order | 0.5 | 0.6 | 0.7 | A host with an early update and a slow link looks quick to the few that it reaches first. A test has that scene. |
 | The same with two branches, or eight | 0.6 | 0.7, 0.8 | 0.8, 0.9 | |
 
+### On real hosts
+
+A later run on 64 hosts had the step ahead and the tree, with other changes. An unrelated bug ended it in step 5, so there are only three steps to show, in seconds after the last update:
+
+| Step | Hosts heard of the step ahead | Half had its weights | 90% | The last | They heard of the commit |
+|--:|--:|--:|--:|--:|--:|
+| 2 | 0.1 | 1.2 | 1.3 | 1.4 | 1.9 |
+| 3 | 0.1 | 0.5 | 1.0 | 1.4 | 2.5 |
+| 4 | 0.1 | 2.2 | 2.8 | 3.3 | 1.9 |
+
+So the last host had its weights after 1.4 to 3.3 s, where it had taken 6.2 to 10.4. **That is two to five times the model's 0.7 s.** In steps 2 and 4 the last owner had about three cores stolen, and the model leaves out the time that it takes to code its difference. I didn't time that apart.
+After step 1, hosts still waited 12 to 22 s for weights. That step changes the next one's quanta, and has no step ahead.
+
 ## Frames waited for their check
 
 A frame leaves only once the weights that it read have been hashed again. That was done after each 40% of a leaf's values, and the last check hashed all 4 GB once more. On real hosts a frame waited a median of 2 s.
