@@ -1,7 +1,7 @@
 # Why frames came late, and what the host's main thread costs
 
 **Decision:** frames leave as they are made, and requests have a rank at both ends of a link: differences, then frames by step, then spot checks' pieces. A link wakes its loop about once for each megabyte.
-No bit, cipher or check changed. A figure is **real** if it is from 64 hosts of 8 Zen 4 vCPUs, in steps 4 to 14 of the 2B job, before these changes.
+No bit, cipher or check changed. Unless it says otherwise, a **real** figure is from 64 hosts of 8 Zen 4 vCPUs, in steps 4 to 14 of the 2B job, before these changes.
 
 ## The problem
 
@@ -75,6 +75,20 @@ So it is still twice its roofline. About a quarter is the interpreter, at about 
 
 A report's turns of spot checks were worked out anew at every look, which was 2% of the main thread's real time, and 8% of its time under the lock. They are now kept until they change. I didn't time that again.
 Shorter scheduler slices gained nothing: beside a process at the ranks' niceness, a thread already got its core within 0.1 ms.
+
+## On real hosts again
+
+62 other hosts of the same kind then ran the job with all of this, and with the other changes of that day. So these are not the gains of the transport alone, and each is from one run.
+
+| | Before | After |
+|---|--:|--:|
+| seconds from the last leaf to whole totals, in steps 8 to 12 | 0.8, 9.4, 2.0, 0.2, 3.5 | 0.3, 0.1, 0.2, 0.2, 0.8 |
+| seconds from a frame's making to its queue: the median; the slowest 1% | 2.0; 8.7 | 0.3; 2.3 |
+| from there to its total: 90%; the slowest 1% | 2.3; 6.9 | 1.2; 3.8 |
+| the main thread's core-seconds a step; GB sent | 5.9; 1.9 | 3.6; 1.3 |
+
+The last three rows are of steps 4 to 14 before, and 8 to 12 after, whose frames are smaller. For each byte, the main thread gained only about an eighth.
+In step 7, soon after a restart, a host with two cores stolen still delivered frames 28 s after the last leaf. The commit before had not come by then either.
 
 ## Why a host sent more than in lockstep
 
