@@ -39,12 +39,19 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 
 ## Decisions of release 0.8.0
 
+- [A host's arithmetic in the brief's job](a-hosts-arithmetic.md)
+- [Three machines that make the very same error](a-vote-of-three.md)
+- [Commits beside full saves, and the way back from a large loss](commits-beside-saves.md)
 - [Which host holds up the job](holding-up.md)
 - [One reading of the job in force](job-in-force.md)
 - [Judging integer sums by their own noise](judging-sums-by-their-noise.md)
+- [Why frames came late, and what the host's main thread costs](late-frames.md)
 - [Outputs in a bucket](outputs-in-a-bucket.md)
+- [A floor for each row of integer sums](own-floors.md)
 - [Replaying held-out passes](replaying-held-out-passes.md)
 - [Stays, seniority and the hosts that a fleet needs](stays.md)
+- [Beginning a step on prepared weights](step-ahead.md)
+- [The brief's job in a 12 s step](twelve-seconds.md)
 - [What the log says of a difference before a third host has settled it](unsettled-differences.md)
 
 ## Arithmetic and kernels

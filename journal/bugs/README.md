@@ -59,19 +59,23 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [A cut upload left no model, a wrong one, or files that the same line refused](cut_upload_left_no_model.md)
 - [Damage in an old chain was pinned on the sound full save after it](damage_is_pinned_on_a_later_full_save.md)
 - [Judging each parameter's noise had deep LoRA jobs compute half their steps twice](deep_jobs_compute_most_steps_twice.md)
+- [A leaf's two results are lost with a leader that saw them during a commit](difference_during_a_commit_dies_with_the_leader.md)
 - [A link that dropped only large packets stopped lockstep](dropped_large_packets_stop_lockstep.md)
 - [eval ignored a Megatron index's documents, and asked tokens for a tokenizer](eval_ignored_megatrons_documents.md)
 - [A wrong total, or a leaf with two results, was forgotten with its leader](evidence_is_forgotten_with_its_leader.md)
+- [An export lost the mark of its run's token files](export_loses_its_runs_token_mark.md)
 - [An export replaced another program's config.json](export_replaced_another_programs_config.md)
 - [Readers took weights that had changed in a temporary file](export_takes_weights_that_its_disk_has_changed.md)
 - [A backup that met damage spoiled the earlier backup](failed_backup_spoils_the_earlier_one.md)
 - [A file that was replaced was read by the old one's header](file_was_read_by_an_old_header.md)
 - [The time to finish ignored a ramp](finish_time_ignores_the_ramp.md)
 - [After new shards and a new weight, the first config was refused](first_config_is_refused_after_new_shards_and_weights.md)
+- [A first result was forgotten with its leader](first_result_is_forgotten_with_its_leader.md)
 - [A fleet's first shards ignored the hosts' capacities](first_shards_ignore_capacities.md)
 - [A fleet's host whose uploads failed never ended](fleet_host_whose_uploads_fail_never_ends.md)
 - [A fleet named no row for NaN in the data](fleet_names_no_row_for_nan_in_the_data.md)
 - [`fork` and `config` forgot the run's retention](fork_and_config_forget_the_retention.md)
+- [A fork by `stored_job` kept an earlier release's routers](fork_by_a_stored_job_keeps_earlier_routers.md)
 - [A fork lost amended settings, and went back to held-out data that had been replaced](fork_loses_amended_settings_and_held_out_data.md)
 - [A fork missed an amendment that began right after its step](fork_misses_the_amendment_at_its_step.md)
 - [A fork of earlier data took later held-out files](fork_of_earlier_data_takes_later_held_out_files.md)
@@ -81,13 +85,16 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [A fork broke the backups of an earlier release's live job](fork_writes_a_newer_format_into_its_parent.md)
 - [A fork's config was refused after new shards and new weights](forks_config_is_refused_after_new_shards.md)
 - [A fleet that lacked room did without hosts that it needed](full_fleet_does_without_hosts_that_it_needs.md)
+- [Held-out sliding windows of a trained text passed](held_out_sliding_windows_pass.md)
 - [A host that had loaded a chain to another digest went on to commit wrong steps](host_that_missed_a_digest_trains_on.md)
 - [A host that returned to a full fleet hung it](host_that_returns_to_a_full_fleet_hangs_it.md)
 - [A host that waited through a restore was refused](host_that_waits_through_a_restore_is_refused.md)
 - [A host's own reasons to end waited for other hosts](hosts_own_reasons_to_end_wait_for_a_leader.md)
 - [A fork forgot that its parent's machine had failed a self-test](idle_joiner_accuses_nobody.md)
 - [Restores that were paused, abandoned or mistyped](interrupted_restores_harm_the_run_or_a_later_restore.md)
+- [A kill among an output's renames left no whole output](kill_among_the_renames_leaves_no_whole_output.md)
 - [A rewind could not be undone if its steps' records were large](large_records_keep_a_rewind_from_being_undone.md)
+- [The last host to get through a slow spell of the store is left out](last_host_out_of_a_slow_spell_is_left_out.md)
 - [A late deletion took the checkpoint that had just been restored](late_deletion_takes_the_restored_checkpoint.md)
 - [A paused host's old finding voided sound steps again](late_finding_voids_sound_steps.md)
 - [A late manifest kept a retired chain for ever](late_manifest_keeps_a_retired_chain.md)
@@ -100,6 +107,7 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [`log --tensorboard` kept rewound steps, and froze a live job's curves](log_spoils_a_tensorboard_folder.md)
 - [A leader with a lossy link left out its sound hosts](lossy_leader_blames_its_sound_hosts.md)
 - [A lossy link stopped lockstep, and nobody was left out](lossy_link_stops_lockstep.md)
+- [A machine that had erred by itself helped to void sound steps](machine_that_has_erred_votes_against_the_log.md)
 - [Masks of other names were ignored](masks_of_other_names_were_ignored.md)
 - [Masks were told by their names alone](masks_were_told_by_their_names_alone.md)
 - [One long row turned the next step's gradient to noise](one_long_row_turns_the_next_gradient_to_noise.md)
@@ -120,8 +128,10 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [Equal replacements that came one by one were all refused](replacements_that_come_one_by_one_are_all_refused.md)
 - [A replay with the hosts' config disputed a sound run](replay_disputes_a_run_whose_folder_has_grown.md)
 - [A replay disputed a stored job that was given other held-out data](replay_disputes_a_stored_jobs_held_out_data.md)
+- [A replay disputed the held-out losses of a run that a stored job had begun](replay_disputes_an_earlier_stored_jobs_held_out_losses.md)
 - [A held-out bucket that was out of reach stopped a replay](replay_needs_the_held_out_bucket.md)
 - [A wrong held-out loss got the receipt `equal`](replay_passes_a_wrong_held_out_loss.md)
+- [Each retry of a restore copied the checkpoints again](restore_copies_again_at_each_retry.md)
 - [Restore guessed the backup's history from the damaged run](restore_guesses_the_backups_history.md)
 - [The advice for a damaged backup made it unusable](restore_has_no_way_past_a_damaged_backup.md)
 - [Restore with its arguments swapped overwrote the backup](restore_with_swapped_arguments.md)
@@ -136,6 +146,7 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [A slow store had most hosts left out](slow_store_drops_the_fleets_hosts.md)
 - [A split `generate` could be decrypted with the scratch store's secret](split_generate_is_readable_with_the_secret.md)
 - [A split `generate` kept the wrong text that a lost group had shown](split_generate_keeps_a_lost_groups_wrong_text.md)
+- [A leaf's spot checks held up its last frames](spot_checks_hold_up_a_leafs_last_frames.md)
 - [Staged outputs and downloaded copies had no checksum](staged_copies_had_no_checksum.md)
 - [A stale host took the job with its old settings](stale_host_takes_the_job_with_its_old_settings.md)
 - [One stalled disk stopped the whole fleet](stalled_disk_stops_the_fleet.md)
@@ -146,7 +157,9 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [Steps that came again after a restore were not compared](steps_after_a_restore_are_not_compared.md)
 - [A stop forgot that a spot check had differed](stop_forgets_an_unsettled_difference.md)
 - [A stored graph's fork claimed rules that its nodes lacked](stored_graphs_fork_claims_the_newest_rules.md)
+- [A store's outage or stall was charged to a sound host](stores_outage_is_charged_to_a_sound_host.md)
 - [A run on text read masks that its replay didn't](text_run_read_masks_that_its_replay_did_not.md)
+- [A row with a tiny gradient never learned under integer sums](tiny_row_of_integer_sums_never_learns.md)
 - [A run's mark was misapplied to text and tables](token_mark_missed_text_and_tables.md)
 - [`train` was refused beside a fleet with `min_hosts`](train_is_refused_beside_a_fleet.md)
 - [`train` waited for ever with a fleet's printed config](train_waits_for_a_fleets_min_hosts.md)
