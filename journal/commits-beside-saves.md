@@ -51,6 +51,11 @@ On a quick store that would nearly always happen, so the leader checks early onl
 
 To check once a step in the background would be simpler, and would also work in lockstep. But a whole step could then be committed on a file that was lost before it began.
 
+## On real hosts afterwards
+
+With these changes, 62 hosts went on from step 4 (R). From the record to the increment's entry, steps 5 to 12 took 0.8 to 3.6 s, with a median of 1.6. Before, steps 5 to 12 took 2.2 to 4.4 s, with a median of 3.0.
+Step 5 was committed beside a full save, in 2.5 s, where such a commit had taken 22.5. That is one commit each. The save took 104 s, where the initial one had taken 90.
+
 ## The store's limit
 
 An increment of this job has 1.7 to 3.1 GB, and the store takes 0.5 GB/s (R). So steps of 12 s need a third to a half of the store by themselves, and a full save of 33 GB then takes about eleven steps (W).
@@ -93,6 +98,10 @@ So I changed nothing there. **Expect about 70 + 2.2 k seconds, which is under 90
 
 Half of a base's 16 bytes a value are the weights that the next two steps read, which a rebuild overwrites unread. A base without them would be written in half the time, so chains would be half as long, and the reads would take about 30 s in place of 60 (W).
 But it would be no checkpoint by itself, and every reader of chains would have to know that. It was not built.
+
+No silent loss has been timed on real hosts since. But the same run was a restart of all hosts, whose 44 owners rebuilt every shard through four steps. They read 44 GB in 68 s, which is 0.65 GB/s (R).
+That restart took 199 s to its first commit: 50 until the generation ([a bug](bugs/hosts_queue_at_an_amendments_files.md) took much of that), 68 for the rebuild, 26 for the weights, 37 for the leaves and their frames, and 16 for the update and the commit.
+Weights are fetched only once every shard is rebuilt, so up to 26 s could be hidden. And small writes still queue behind the rebuild's reads: three entries for joiners took 7 to 14 s each. Neither was changed.
 
 ## Starts, and changes of a small fleet
 

@@ -2,11 +2,11 @@
 
 import shlex
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import msgspec
 
-from samebits.errors import Damaged, Refused
+from samebits.errors import Damaged, Refused, Rejected
 from samebits.store.backends.files import MAX_DOCUMENT_BYTES, Store
 from samebits.store.hashed import encode_hashed
 from samebits.store.log.enclosures import copies_of, files_named_by, files_named_in
@@ -42,6 +42,20 @@ def head_is_stored(store: Store, state: RunState, head: str, durable: bool = Fal
 
 def settled_entry(store: Store, index: int) -> bytes | None:
     return store.settled(entry_name(index), successor=entry_name(index + 1))
+
+
+def is_marked(store: Store, index: int) -> bool | None:
+    """Whether a log entry is settled, or None if the credentials can't read the marks."""
+    if index < 0 or not store.backend.remote:
+        return True
+    name = entry_name(index)
+
+    def ask() -> bool | None:
+        with suppress(Rejected):
+            return store.backend.is_settled(name)
+        return None
+
+    return store.retry("read", name, ask)
 
 
 def record_for(

@@ -8,9 +8,9 @@ import time
 import warnings
 from contextlib import suppress
 
-from samebits.errors import Damaged, Rejected
+from samebits.errors import Damaged
 from samebits.store.backends.files import Store
-from samebits.store.log.appending import head_is_stored
+from samebits.store.log.appending import head_is_stored, is_marked
 from samebits.store.log.entries import (
     Ended,
     Entry,
@@ -131,11 +131,11 @@ def _settles(store: Store, index: int) -> bool:
 
 
 def _is_settled(store: Store, index: int) -> bool:
-    return _is_marked(store, index) is not False or _is_synced(store, index)
+    return is_marked(store, index) is not False or _is_synced(store, index)
 
 
 def _is_unsure(store: Store, index: int) -> bool:
-    return _is_marked(store, index) is None and not _is_synced(store, index)
+    return is_marked(store, index) is None and not _is_synced(store, index)
 
 
 def _lasts(store: Store, index: int, hash: str) -> bool:
@@ -148,26 +148,12 @@ def _lasts(store: Store, index: int, hash: str) -> bool:
                 stacklevel=4,
             )
         deadline = time.monotonic() + _SYNCED_SECONDS  # The store's clock may be set back.
-        while not (_is_marked(store, index) or _is_synced(store, index)):
+        while not (is_marked(store, index) or _is_synced(store, index)):
             if time.monotonic() >= deadline:
                 break
             time.sleep(1)
         return not store.backend.remote or read_record(store, index).hash == hash
     return False
-
-
-def _is_marked(store: Store, index: int) -> bool | None:
-    """Whether a log entry is settled, or None if the credentials can't read the marks."""
-    if index < 0 or not store.backend.remote:
-        return True
-    name = entry_name(index)
-
-    def ask() -> bool | None:
-        with suppress(Rejected):
-            return store.backend.is_settled(name)
-        return None
-
-    return store.retry("read", name, ask)
 
 
 def _is_synced(store: Store, index: int) -> bool:

@@ -135,7 +135,8 @@ def close_intent(store: Store, intent: Intent) -> None:
     files = {name: x for each in (*earlier, intent) for name, x in each.record.files.items()}
     record = replace(intent.record, files=files)
     closed = replace(intent, record=record, folders=(), notes=(), took_effect=True)
-    if closed != intent and store.size(intent.name):  # A later one may have taken its place.
+    # Another writer may have closed it since, or a later one may have taken its place.
+    if closed != intent and store.size(intent.name) and read_intent(store, intent.name) != closed:
         store.replace(intent.name, encode_hashed(closed)[0])
         store.settled(intent.name)
     give_up = supersede_intent if isinstance(intent.record.entry, Rewound) else delete_intent

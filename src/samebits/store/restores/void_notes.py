@@ -27,6 +27,7 @@ from samebits.store.checkpoints.links import claim_checkpoints, is_unclaimed
 from samebits.store.checkpoints.manifests import MANIFEST, VOIDED
 from samebits.store.checkpoints.self_description import intact_description
 from samebits.store.hashed import decode_hashed, encode_hashed
+from samebits.store.log.appending import is_marked
 from samebits.store.log.entries import Rewound, RunState
 from samebits.store.log.parts import Checkpoint, Descent
 from samebits.store.log.records import Record, election_slots, entry_name, head_of, read_ahead
@@ -97,8 +98,8 @@ def notes_after_entry(
 ) -> None:
     """Writes notes and marks in place of the intent. The entry counts even if that fails."""
     with suppress(Refused, Unavailable):
-        is_marked = _may_write_notes(store) and mark_voided(store, voided, state)
-        if is_marked and intent:
+        is_noted = _may_write_notes(store) and mark_voided(store, voided, state)
+        if is_noted and intent:
             close_intent(store, intent)
 
 
@@ -142,13 +143,14 @@ def finish_intent(store: Store, intent: Intent) -> bool:
 
     The record names that writer, who so takes the entry for its own.
     """
-    record = intent.record
+    record, is_remote = intent.record, store.backend.remote
     if not (_may_write_notes(store) and record.state):
         return True
     slot, successor = entry_name(record.index), entry_name(record.index + 1)
     if outcome_of(store, intent) is Outcome.PENDING:
         store.claim(slot, encode_hashed(record)[0], successor)
-    elif store.size(slot) is not None:
+    # Every host that starts comes here, and a bucket takes their writes to one name in turn.
+    elif store.size(slot) is not None and not (is_remote and is_marked(store, record.index)):
         store.settled(slot, successor)
     outcome = outcome_of(store, intent)
     if outcome is Outcome.PENDING:  # The store has just lost the slot's entry.
