@@ -818,15 +818,21 @@ def next_quanta(name, arrays, grad, scale, step, tried):
     last = tried(name, quanta[:, -1])
     rows = abs(grad).reshape(len(last), -1)
     total, root = rowsum(rows)[:, 0], math.sqrt(L * len(uses[name]))
-    wanted = total * f32(0.25 / rows.shape[1] / root)
+    wanted, unit = total * f32(0.25 / rows.shape[1] / root), float(bound(1 / (scale * root)))
     if not is_hidden(name):
         smallest = np.sqrt(arrays[2].reshape(rows.shape).min(1))
-        wanted = np.minimum(wanted, smallest * f32(float(bound(1 / (scale * root))) * 2))
+        wanted = np.minimum(wanted, smallest * f32(unit * 2))
     wanted = np.minimum(wanted, bound(term * 2**-4))
     wanted = np.where(total == 0, np.minimum(last, bound(term * 2**-8)), wanted)
     wanted = np.where(q > term, bound(term * 2**-13), wanted)
     wanted = np.minimum(wanted, last * (2 if step > 1 else 32))
-    quanta[:, -1] = np.clip(wanted, bound(term * 32 / cap(name)), f32(2**100))
+    new = np.clip(wanted, bound(term * 32 / cap(name)), f32(2**100))
+    own_floors = not optimizer.clip or optimizer.clip > optimizer.eps * 2**30
+    if own_floors and not is_hidden(name) and name not in ("embed.weight", "head.weight"):
+        largest = np.sqrt(arrays[2].reshape(rows.shape).max(1))
+        own = np.maximum(largest, f32(optimizer.eps)) * f32(unit * 2**-2)
+        new = np.minimum(new, np.maximum(np.maximum(own, last * 2**-4), 2**-100))
+    quanta[:, -1] = new
 
 
 # step.md: the state, and a whole step.
