@@ -42,7 +42,8 @@ So the leader's table now says that saves wait:
 
 To wait from the decision on would be simpler. But on 12 hosts the update is half of a step, so saves would take twice as long, and every rebuild would have a longer chain.
 
-A step can itself be waiting for a save, in four ways. Rather than list those, the wait ends 5 s after the last owner is done. The initial save never waits.
+No save waits while a stop or a step is waiting for it. In case that rule misses some reason, a wait also ends 5 s after the last owner is done.
+At first I relied on those 5 s alone. A model tester then showed that a stop's save made way for a commit that never came, which would use up a third of a notice of 30 s.
 
 ## The check of the chain
 
@@ -99,7 +100,11 @@ So I changed nothing there. **Expect about 70 + 2.2 k seconds, which is under 90
 Half of a base's 16 bytes a value are the weights that the next two steps read, which a rebuild overwrites unread. A base without them would be written in half the time, so chains would be half as long, and the reads would take about 30 s in place of 60 (W).
 But it would be no checkpoint by itself, and every reader of chains would have to know that. It was not built.
 
-No silent loss has been timed on real hosts since. But the same run was a restart of all hosts, whose 44 owners rebuilt every shard through four steps. They read 44 GB in 68 s, which is 0.65 GB/s (R).
+**Afterwards the loss of half, with the leader, took 115 s to the increment's entry, with a chain of ten steps (R, one run). So the 90 s are missed.** I had expected 92.
+The generation came after 23 s, where it had been 43. Half of the heirs had rebuilt by 64 s and nine in ten by 71, but the last took until 109 s. Other tenants had 1.5 of its cores.
+The other hosts' totals were whole only at 92 s, since the lost leaves were given out again late, at a median of 51 s and up to 78 s. So the tails now stand in the way, more than the store: one slow heir, and leaves that wait for the rebuilds.
+
+The same job was also timed through a restart of all hosts, in which 44 owners rebuilt every shard through four steps. They read 44 GB in 68 s, which is 0.65 GB/s (R).
 That restart took 199 s to its first commit: 50 until the generation ([a bug](bugs/hosts_queue_at_an_amendments_files.md) took much of that), 68 for the rebuild, 26 for the weights, 37 for the leaves and their frames, and 16 for the update and the commit.
 Weights are fetched only once every shard is rebuilt, so up to 26 s could be hidden. And small writes still queue behind the rebuild's reads: three entries for joiners took 7 to 14 s each. Neither was changed.
 

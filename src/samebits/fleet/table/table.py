@@ -88,6 +88,7 @@ class FleetTable:
         self._committing: list[m.Hashes] = []
         self._concluded = m.Serial()
         self._may_even_out = self.lacks_room = False
+        self.may_commit = True  # unless the caller holds the next step back
         self._to_drop: dict[str, str] = {}
         self.owing: set[str] = set()  # the hosts that have work to do on a shard
         self._step_began = now
@@ -208,9 +209,11 @@ class FleetTable:
         self._wanted_step = self._leaves.wanted_step(self._hosts.values(), last, now)
         work = self._status.work_by_host(save for save in self._saves.wanted() if not save.waits)
         self.owing = work.owing
-        if not self._lacks_a_base():  # Or else the step waits for the save.
+        if self.may_commit and self.step < self.until and not self._lacks_a_base():
             at_the_store = len(work.storing) + len(work.rebuilding)
             self._saves.make_way(len(work.updating), len(work.done), at_the_store, now)
+        else:  # The step or a stop waits for the save.
+            self._saves.make_way(0, 0, 0, now)
         loads = {name: load.work for name, load in self._owners.loads().items()}
         here, following = self._hosts.keys(), self._steps.next
         self._paces.behind = self._leaves.behind(self._hosts.values(), now)

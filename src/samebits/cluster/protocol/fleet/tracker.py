@@ -174,6 +174,7 @@ class FleetTracker(Tracker):
 
     def advance(self) -> None:
         now = self._context.now
+        self.table.may_commit = bool(self.taken) or not self._holds_steps_back()
         self.table.advance(now)
         if self.table.failure:
             self.trouble = self._trouble_for(self.table.failure)
@@ -187,9 +188,12 @@ class FleetTracker(Tracker):
             elif self.plan.saves_at_once or self.is_broken:
                 self._begin_save(is_owed=self.is_broken)
 
-    def take_step(self, names: Sequence[str]) -> None:
+    def _holds_steps_back(self) -> bool:
         is_held = len(self._saves) >= MOST_SAVES and save_due(self.reached + 1, self.plan.saving)
-        if self.taken or self.stopping or self.is_broken or self.trouble or is_held:
+        return bool(self.stopping or self.is_broken or self.trouble or is_held)
+
+    def take_step(self, names: Sequence[str]) -> None:
+        if self.taken or self._holds_steps_back():
             return
         if whole := self.table.take_whole_step(names, self._context.now):
             self._step_seconds.append(whole.record.seconds)
