@@ -3,7 +3,7 @@
 ## The problem
 
 The brief's job has 63 rows on 64 hosts. A step took 20.3 s on Zen 5 and 27.3 s on Zen 4 ([where-the-time-goes.md](where-the-time-goes.md)). From the usual leaf's end to whole totals was 15 and 20 s, and the update added 4.8 and 6.9.
-**Every gain on this page is simulated.** The first real run with these rules ended in step 5, by [a bug in them](bugs/spare_leaf_ends_the_leader.md).
+**Each rule's gain on this page is simulated.** [One short real run](#on-real-hosts) had them, together with many other changes.
 
 ## What the Zen 4 run's records say
 
@@ -95,3 +95,19 @@ This is the real table, in which hosts begin on a prepared step's weights. On se
 | `9B/128/64/spot`, with seeds 100 to 103, and hosts judged by their last leaf alone | 83.7% | 84.1% |
 
 **So scheduling gives the brief's job 8%, and the small fleet next to nothing. It doesn't reach 12 s.** In the simulated chain of 34 s, whole totals still come 5 s after the last leaf, mostly for a few slow links.
+
+## On real hosts
+
+62 Zen 4 hosts ran with these rules, but judged a host by its last leaf alone. Their first leader ended in step 5, by [a bug of mine](bugs/spare_leaf_ends_the_leader.md).
+The commit, the weights, the transfers and the arithmetic had all changed too, and fewer hosts were robbed. So these five steps can't tell what scheduling gained.
+
+| | Before, steps 4 to 14 | After, steps 8 to 12 |
+|---|--:|--:|
+| a step, and in times the limit | 27.3 s, 2.18 | 20.2 s, 1.56 |
+| from the usual leaf's result to the last | 17.4 s | 12.7 s |
+| from there to the decision | 3.1 s | 0.5 s |
+| hosts' time in leaves that were done twice or cut short | 9.8% | 4.4% |
+| from the decision to the last update | 6.8 s | **6.9 s** |
+
+**The update's tail didn't shrink.** The most robbed owner gave up its large matrix after three or four steps. But it then took 8 to 9 s for a smaller one of 0.4 TFLOP, and 4.6 s with hardly any work for Muon.
+So such a host's time is mostly not Muon's, and my model, in which it follows the work, is wrong there. In other steps the last owners had been sound until then. I didn't find out what holds them up, which is the next thing to measure.

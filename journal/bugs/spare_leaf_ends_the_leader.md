@@ -1,6 +1,6 @@
 # A spare leaf ends the leader
 
-**Found by** a model tester who read the change, and minutes later by a run on 64 real hosts. No release had it.
+**Found by** a model tester who read the change, and at about the same time by a run on 64 real hosts. No release had it.
 
 **How it showed.** The leader ended in step 5 with a `KeyError` for leaf 62.
 
@@ -11,4 +11,4 @@ That needs a host that idles while leaves are unclaimed, which only the new rule
 
 **Test.** `test_a_slow_host_that_owes_checks_gets_a_spare_leaf_while_others_are_unclaimed` in `tests/fleet/table/test_leaves.py` fails without the fix. Storms there now also run with hosts that all owe checks.
 
-**Cost.** None, but that real run was lost.
+**Cost.** None.
