@@ -62,6 +62,25 @@ Adapters' sums are few bytes, so they get the finer quanta. The slow rise would 
 
 The tester also hid a drop behind one large value, since every parameter was held to a usual sum of its largest terms. Only those of up to 16 values are now.
 
+## Better foresight, tried again
+
+These are second tries in 100 steps after the first, in the reference, on rows of bytes from Shakespeare. Two figures are of two seeds.
+
+| Width x layers | Batch | Optimizer | The rule | Quanta twice as fine | Four times | They rise by a quarter a step at most |
+|---|--:|---|---|---|---|---|
+| 32 x 32 | 2 | AdamW | 10, 3 | 1, 1 | 0, 1 | 2, 1 |
+| | 4 | | 11, 16 | 4, 4 | 0, 2 | 2, 2 |
+| | 8 | | 13, 12 | 6, 4 | 3, 0 | 4, 2 |
+| | 2 | Muon | 6, 3 | 0, 0 | 0, 0 | 0, 1 |
+| 256 x 12 | 2 | AdamW | 2, 2 | | | 0 |
+| | 8 | | 1 | | | 0 |
+| | 4 | Muon | 0 | | | |
+
+I had blamed the tiny batch, but a batch of 8 was no better. The toy of width 32, with rows of 32 tokens, is the exception. At a width of 256, with rows of 256, every second try came within the 20 steps of warm-up.
+Each cure costs every job bytes in every step, and a slow rise would prolong [the dear first steps](what-lockstep-lost.md#on-real-hosts) about threefold. So the rule stays.
+
+With the delay, step 2 could take its quanta from step 1's first try, and so be computed once. That saves one try in a run's life, and would make one open step's try depend on another's in both kinds of step. It wasn't built.
+
 ## The time
 
 Old against new, alternately, four runs each on an idle machine with 32 cores. The new side also had other fixes, and not yet the finer adapters.
