@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from samebits import Optimizer
 from samebits.cluster.host import planner
-from samebits.config import Checkpoints, LayoutWishes, Settings, Trace
+from samebits.config import Checkpoints, Cluster, LayoutWishes, Settings, Trace
 from samebits.errors import Unavailable
 from samebits.fleet import choice
 from samebits.job import load
@@ -32,10 +32,15 @@ def tiny_jobs(monkeypatch):
     switch.turn_on(monkeypatch.setattr)
 
 
-def test_the_spot_fleets_job_takes_it_with_no_setting():
-    overrides = ["train.precision=int8-full", "train.gradients=integer", "train.delay=1"]
-    job, settings = load(ROOT / "benchmarks/target.toml", [*overrides, "optimizer.kind=muon"])
-    assert not choice.why_not(job, settings, 9 * [HostShape(8, 8, 30 << 30)], has_checkpoint=False)
+@pytest.mark.slow
+@pytest.mark.parametrize(("count", "batch", "while_calm"), [(64, 63, True), (12, 24, False)])
+def test_the_2b_job_gets_the_step_that_was_faster_on_real_hosts(count, batch, while_calm):
+    keys = ["train.precision=int8-full", "train.gradients=integer", "train.delay=1"]
+    keys += ["optimizer.kind=muon", f"train.batch={batch}"]
+    job, settings = load(ROOT / "benchmarks/target.toml", keys)
+    hosts = count * [HostShape(8, 8, 30 << 30)]
+    served = [not choice.why_not(job, settings, hosts, False, x) for x in (False, True)]
+    assert served == [while_calm, True]
 
 
 @pytest.mark.parametrize(
@@ -134,7 +139,7 @@ def test_small_models_with_long_rows_can_rehearse_faults_on_it(tmp_path, ffn, le
     assert serves(job, 3 * [HostShape(1, 10, 64 << 30)])
 
 
-def test_a_run_that_has_the_step_keeps_it_where_a_new_one_would_not_get_it(tmp_path, monkeypatch):
+def test_a_run_that_expects_changes_gets_it_where_a_calm_one_would_not(tmp_path, monkeypatch):
     job, hosts = text_job(tmp_path, DENSE, 32768, length=32768), 2 * [HostShape(2, 2, 64 << 30)]
 
     def served(ratio):
@@ -142,7 +147,13 @@ def test_a_run_that_has_the_step_keeps_it_where_a_new_one_would_not_get_it(tmp_p
         return [not choice.why_not(job, Settings(), hosts, True, was) for was in (False, True)]
 
     assert served(1.0) == [True, True] and served(2.0) == [False, False]
-    assert served(1.1 * choice.TIE) == [False, True]
+    assert served(1.2) == [False, True]
+
+
+def test_a_job_that_expects_notices_takes_it_though_calm_steps_are_slower(tmp_path, monkeypatch):
+    job, hosts = text_job(tmp_path, DENSE, 32768, length=32768), 2 * [HostShape(2, 2, 64 << 30)]
+    monkeypatch.setattr(choice, "_over_lockstep", lambda *_: 1.2)
+    assert serves(job, hosts, cluster=Cluster(notice=30)) and not serves(job, hosts)
 
 
 def test_the_leaders_processor_has_no_say(tmp_path, monkeypatch):

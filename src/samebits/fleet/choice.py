@@ -25,12 +25,12 @@ from samebits.spec import Spec
 FEWEST_HOSTS = 2  # A lone host has no change to outlive.
 SLOW_LEAF_FLOPS = 2e12  # about a second on a host, beside which a claim and a commit cost little
 FLOPS_A_VALUE = 6000  # of a leaf, for each value that it streams. Coding then adds under a fifth.
-# For a host in a step, without the delay. With less, the wait for each commit costs more than
+# For a host in a step, without the delay. With less, the wait for each update costs more than
 # restarts would. See journal/fleet-without-the-delay.md.
 SLOW_LEAVES_A_STEP = 16
-# The most that the fleet's step may be expected to take, over lockstep. A run that has it keeps it
-# for longer, so that a few hosts more or fewer change nothing. See journal/choosing-the-step.md.
-TIE, TIE_ONCE_TAKEN = 1.3, 1.5
+# The most that a calm step may be expected to take, over lockstep's. Changes of hosts cost lockstep
+# more, so a job that expects them accepts more. See journal/choosing-the-step.md.
+TIE, TIE_WITH_CHANGES = 1.05, 1.4
 # Long rows let small jobs rehearse faults on this step, though it is slower. Those are any tiny
 # model, and a small one whose passes skip nearly all of those rows.
 TINY_VALUES, SMALL_VALUES, QUICK_LEAF_FLOPS = 1 << 20, 1 << 24, 1.25e11
@@ -44,7 +44,7 @@ def why_not(
     settings: Settings,
     hosts: Sequence[HostShape],
     has_checkpoint: bool,
-    was_a_fleet: bool = False,
+    expects_changes: bool = False,
 ) -> str | None:
     """What keeps the job from the fleet's step on these hosts, if anything does."""
     if obstacles := list(obstacles_of(job.draft, settings, hosts, has_checkpoint)):
@@ -65,7 +65,7 @@ def why_not(
     if _values(priced) <= SMALL_VALUES and leaf_flops <= QUICK_LEAF_FLOPS:
         return None
     ratio = _over_lockstep(job.draft, priced, settings.layout, fitting)
-    if ratio > (TIE_ONCE_TAKEN if was_a_fleet else TIE):
+    if ratio > (TIE_WITH_CHANGES if expects_changes or settings.cluster.notice else TIE):
         return f"a calm step should take {ratio:.2f} times as long on it as in lockstep"
     return None
 

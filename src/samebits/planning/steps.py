@@ -23,6 +23,8 @@ DRAWS = 8  # of the hosts' speeds, for the mean step
 # Fitted on 16 hosts. Muon's products, with the update, over their arithmetic at training's rate:
 COST_OF_MUON = 2
 BUSY = 0.96  # the part of the time in which hosts with a delay have work
+# Fitted on 64 hosts. The slowest one's leaf grows as their number to this power, times the jitter.
+STRAGGLING = 2.5
 COST_OF_A_HOP = 3  # between stages, over its time on an idle link. Fitted on 64 hosts.
 MOST_SIMULATED = 12  # leaves for each replica. They fill the stages, so further ones add alike.
 
@@ -73,7 +75,8 @@ def expected_step(
 
     # Nobody waits, unless the link is full, or a whole step takes longer than two steps' work.
     busy = _flowing(layout, leaves, beside) + fmean(products)
-    total = max(busy / BUSY, link + ways, (passes + muon) / 2)
+    late = fmean(speeds.paces) * (len(costs.hosts) ** (STRAGGLING * jitter) - 1)
+    total = max(busy / BUSY, link + ways, (passes + late + muon) / 2)
     return StepSeconds(_flowing(layout, leaves, speeds), link, total, fmean(products))
 
 

@@ -38,7 +38,7 @@ class ToyPlanner:
         self.too_small = set()
         self.shape = Shape()
 
-    def why_not(self, hosts, saved, was_a_fleet):
+    def why_not(self, hosts, saved, expects_changes):
         return None
 
     def spec(self):

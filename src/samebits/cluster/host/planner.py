@@ -77,7 +77,7 @@ class Planner:
         layout = place(self._job, spec, shapes, wishes, resizing=bool(resize), earlier=earlier)
         return msgspec.to_builtins(layout), layout.ranks
 
-    def why_not(self, hosts: Sequence[Peer], saved: int, was_a_fleet: bool) -> str | None:
+    def why_not(self, hosts: Sequence[Peer], saved: int, expects_changes: bool) -> str | None:
         settings = self._settings()
         settings = msgspec.structs.replace(settings, trace=settings.trace.after(saved))
         given = settings, host_shapes(hosts), saved > 0
@@ -85,7 +85,7 @@ class Planner:
             return ", and ".join(obstacles)  # This spares most jobs a wait for amended data.
         if isinstance(job := self._amended_job(), Failure):
             return "its leader can't read the amended data"
-        return choice.why_not(job, *given, was_a_fleet)
+        return choice.why_not(job, *given, expects_changes)
 
     def held_out_rows(self) -> dict[str, int]:
         if isinstance(job := self._amended_job(), Failure):

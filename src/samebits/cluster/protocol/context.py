@@ -82,7 +82,7 @@ class Resize(Struct, frozen=True):
 class FleetPlanner(Protocol):
     """What a leader asks about the fleet's step. Any answer may take seconds."""
 
-    def why_not(self, hosts: Sequence[Peer], saved: int, was_a_fleet: bool) -> str | None:
+    def why_not(self, hosts: Sequence[Peer], saved: int, expects_changes: bool) -> str | None:
         """What keeps the job from that step on these hosts, if anything does."""
 
     def spec(self) -> Spec:

@@ -33,6 +33,8 @@ from samebits.store.log.parts import Checkpoint, Host, Quarantined
 from samebits.trust.authors import with_authors
 from samebits.trust.faults import machine_of
 
+_SOON = 20  # steps. A restart of lockstep costs about three.
+
 
 class Placement(NamedTuple):
     hosts: tuple[Peer, ...]
@@ -91,8 +93,8 @@ def _as_a_fleet(
     """On those hosts that have the memory, or why the job isn't to take the fleet's step."""
     if not (planner := setup.fleet_planner):
         return ""
-    was_a_fleet = bool(state.current and state.current.fleet)
-    if why := planner.why_not(hosts, checkpoint.step if checkpoint else 0, was_a_fleet):
+    saved = checkpoint.step if checkpoint else 0
+    if why := planner.why_not(hosts, saved, _expects_changes(state, hosts, saved)):
         return why
     if checkpoint and not chain_of(state, checkpoint):
         return "the log doesn't list all parts of its checkpoint"
@@ -107,6 +109,18 @@ def _as_a_fleet(
     placed = Placement(tuple(shaped), layout_of(shapes), ranks, fleet=fleet)
     _require_judges(placed, state)
     return placed
+
+
+def _expects_changes(state: RunState, hosts: Sequence[Peer], saved: int) -> bool:
+    """Whether the run has the fleet's step, or lockstep has lost some hosts soon after it began."""
+    if not (last := state.current):
+        return False
+    if NO_SEAT in last.layout.get("seats", ()):
+        return False  # It only let leavers hand over, and their loss has been judged.
+    names = {host.name for host in last.hosts if host.ranks}
+    stayed = names & {host.name for host in hosts}
+    steps = saved - (last.checkpoint.step if last.checkpoint else 0)
+    return bool(last.fleet) or (0 < len(stayed) < len(names) and steps <= _SOON)
 
 
 def take_over(planner: FleetPlanner, last: Generation, present: Sequence[Peer]) -> Placement:

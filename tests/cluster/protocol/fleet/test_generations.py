@@ -108,6 +108,21 @@ def test_an_idle_host_hears_of_the_end_only_after_the_last_full_save():
     assert saves(world, True)[-1] == 10
 
 
+@pytest.mark.parametrize(("calm_steps", "moves"), [(5, True), (30, False)])
+def test_lockstep_gives_way_for_good_if_it_soon_loses_a_host(calm_steps, moves):
+    world = a_fleet()
+    world.fleet_planner.why_not = lambda _, __, changes: None if changes else "it is calm"
+    world.launch(4, joining=True, remote=True)
+    go_on(world, calm_steps)
+    assert not any(fleets(world))
+    members(world)[0].terminate()
+    go_on(world, 5)
+    world.launch(1, joining=True, remote=True)
+    go_on(world, 30)
+    assert bool(fleets(world)[-1]) == moves
+    assert sorted(map(bool, fleets(world))) == [*map(bool, fleets(world))]
+
+
 def test_a_leaver_hands_nothing_over_to_the_first_generation_of_a_fleet():
     world = a_fleet()
     world.fleet_planner.why_not = lambda *_: None if world.promises.step > 3 else "it is early"
