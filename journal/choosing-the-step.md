@@ -38,7 +38,7 @@ Both estimates were fitted to these runs. Lockstep's lacked the slowest of many 
 
 The 12 hosts want lockstep while they are calm, and the fleet's step when they change. So a job takes that step if its estimate is within 5% of lockstep's, or within 40% if it expects changes.
 It expects them if it sets `cluster.notice`, has that step already, or has just lost some hosts within 20 steps of a restart. A restart of lockstep costs two to four steps, so at 1.29 the two break even at a change about every ten.
-The 20 and the 40% are judgements from these few runs. **The move from lockstep has run only in the simulator, and its cost on real hosts is unknown.** It loads the whole state from the store once.
+The 20 and the 40% are judgements from these few runs. **The move from lockstep has run in the simulator, and once with three local hosts. Its cost on real hosts is unknown.** It loads the whole state from the store once.
 
 The estimates take fixed rates and fixed rows, so every leader gets the same from the same hosts. A fleet that runs is never judged again, and one that restarts has the wider limit.
 
