@@ -96,7 +96,7 @@ CI refused a round for `test_the_generation_outlasts_the_outage`, and that was [
 | Failure | Cause | How it was shown | Now |
 |---|---|---|---|
 | `test_shards_that_fit_nowhere_wait_for_enough_joiners` got no notice. | Its first host began alone, and so took all shards, beyond the capacity that the test gives it. The two survivors then had room. | It failed alike with two hosts started 20 s late, and passed so with the fix. | `FleetRun.begin` has the first generation wait for all its hosts. |
-| `test_two_hosts_of_one_machine_have_a_third_fail_a_test_of_its_own` got a void that named nobody. | A crowded host's leaf got a backup, which showed two results before any spot check. The job then rightly rechecked and voided. Every test of a wrong pass in that file can meet this. | From the hosts' output. With backups turned off, another of those tests failed alike, through a spare leaf. With backups made eager, 4 of 6 runs failed, and none of 6 with the fix. | Their leader doesn't compare a leaf's two results, so the spot checks alone must find the host. The table's tests, the simulator and the storms keep that comparison. |
+| `test_two_hosts_of_one_machine_have_a_third_fail_a_test_of_its_own` got a void that named nobody. | A crowded host's leaf got a backup, which showed two results before any spot check. The job then rightly rechecked and voided. Every test of a wrong pass in that file can meet this. | From the hosts' output. With backups turned off, another of those tests failed alike, through a spare leaf. With backups made eager, 4 of 6 runs failed, and none of 6 with the fix. | Once a host has erred, their leader overlooks a leaf's two results, so the spot checks alone must find the host. The table's tests, the simulator and the storms keep that comparison. |
 | Two cases of `test_the_sanitizers_find_nothing` hit their 900 s. | They ran in the login session of pytest's workers, and Linux shares cores among sessions. | On crowded cores, four busy programs got 0.04 of a core each in a shared session, and about 0.26 each in their own. | Their builds and runs have sessions of their own. |
 
 The trap `no backups` stopped only those for late leaves, and not those for slow hosts. It now stops both. That was found by reading.

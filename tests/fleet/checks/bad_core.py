@@ -27,7 +27,7 @@ from samebits.fleet.checks.host import HostChecks
 from samebits.fleet.checks.judging import Judging
 from samebits.fleet.compute.stream import Stream
 from samebits.fleet.host.acquire import Rebuilder
-from samebits.fleet.table import leaves
+from samebits.fleet.table.leaves import Leaves
 from samebits.optim import optimizer
 from samebits.training.spot_checks.schedule import Schedule
 from tests.fleet import switch
@@ -123,9 +123,22 @@ def plant(file):
     before(Judging, "_redo", lambda *_: setattr(thread, "phase", "redo"))
 
 
+def overlook_two_results_after_an_error(folder):
+    """By chance, a backup or a spare shows them before the check that a test is about.
+
+    Until some host has erred, two results are the product's fault, and still stop the step.
+    """
+
+    def note_result(leaves, *arguments, real=Leaves._note_result):
+        real(leaves, *arguments)
+        if leaves.difference and any(folder.glob("*.errors")):
+            leaves.difference = None
+
+    Leaves._note_result = note_result
+
+
 if __name__ == "__main__":
     switch.turn_on()
-    # By chance, a backup or a spare shows two results before the check that a test is about.
-    leaves._content = lambda result: ()
+    overlook_two_results_after_an_error(Path(sys.argv[1]).parent)
     plant(sys.argv[1])
     main(sys.argv[2:])
