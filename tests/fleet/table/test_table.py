@@ -59,6 +59,17 @@ def test_without_the_delay_no_leaf_begins_before_the_last_step_is_prepared():
     assert [tries[step] for step in range(1, 5)] == [2, 1, 1, 1]
 
 
+def test_nor_does_an_owner_take_a_frame_before_that_steps_commit():
+    world, taken = World(delay=0), set()
+    world.commit_seconds = 3 * LEAF_SECONDS
+    while world.step < 4 and world.now < 300:
+        world.run(0.25)
+        owned = [x for host in world.hosts.values() for x in host.owned.values()]
+        taken |= {id.step for x in owned for id in x.totals}
+        assert max(taken, default=0) <= world.step + 1
+    assert taken >= {1, 2, 3, 4}
+
+
 def test_a_calm_fleet_computes_each_try_once_and_only_the_first_steps_have_two():
     world = running()
     world.run_to(8)
