@@ -100,3 +100,9 @@ CI refused a round for `test_the_generation_outlasts_the_outage`, and that was [
 | Two cases of `test_the_sanitizers_find_nothing` hit their 900 s. | They ran in the login session of pytest's workers, and Linux shares cores among sessions. | On crowded cores, four busy programs got 0.04 of a core each in a shared session, and about 0.26 each in their own. | Their builds and runs have sessions of their own. |
 
 The trap `no backups` stopped only those for late leaves, and not those for slow hosts. It now stops both. That was found by reading.
+
+## A limit that a lone toy host couldn't keep
+
+The fleet's schedule `commands 18` with 24 leaves failed once leaves went to the earliest finisher. The new timing drew other faults, which left 33 steps to one new host with no sum.
+Such a toy takes one leaf in each tick of 0.1 s, and misses a tick whenever its claim is late. It took 2.7 s a step before that change and 3.0 s after, each counted over 30 s, and the schedule allows 90 s in all.
+Nothing stalled, and no leaf was computed twice. Now each new step of such a lone host gives back the 2 s that its 20 extra leaves' ticks take. Every other schedule keeps the 90 s, and so does a stall.

@@ -71,6 +71,11 @@ class FleetRanks(Ranks):
     def now(self):
         return self.world.now
 
+    @property
+    def claim_seconds(self):
+        """A toy with no sum takes one leaf a tick, so many leaves add this to its step."""
+        return 0 if self.toy.has_sum else (self.leaves - LEAVES) * 2 * TICK
+
     def reach(self, source, target):
         """Transfers need both ways, and only a host of the same fleet answers."""
         if not target:  # The shard has no owner.

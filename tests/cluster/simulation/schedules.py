@@ -193,8 +193,12 @@ def run_with_a_bad_host(world):
 
 
 def see_it_through(world):
-    """Like a scheduler, start hosts while too few are left, until the job ends."""
-    for _ in range(30):
+    """Like a scheduler, start hosts while too few are left, until the job ends.
+
+    That gets 30 time-outs. A lone host's new steps give back only what its toy needs for claims.
+    """
+    rounds, furthest = 30, world.promises.step
+    while rounds > 0:
         results = [host.result for host in world.hosts]
         if any(isinstance(r, m.Failure) and r.exit_code == Damaged.exit_code for r in results):
             return  # `Promises` has checked that no whole checkpoint was left.
@@ -207,6 +211,10 @@ def see_it_through(world):
         elif not world.listening:
             return
         world.run(TIMEOUT, lambda: not world.listening)
+        new_steps = max(world.promises.step - furthest, 0)
+        furthest += new_steps
+        claiming = [getattr(host.ranks, "claim_seconds", 0) for host in world.listening.values()]
+        rounds -= 1 - new_steps * (claiming[0] if len(claiming) == 1 else 0) / TIMEOUT
     require(False, "training did not go on to its end")
 
 
