@@ -1,6 +1,7 @@
 """An output on a disk that replaces another is wholly the old or wholly the new at every moment."""
 
 import errno
+import fcntl
 import itertools
 import os
 import shutil
@@ -11,7 +12,6 @@ from unittest.mock import Mock
 import pytest
 
 from samebits import Refused
-from samebits.swaps import HIDDEN
 from samebits.userfiles import whole_output
 
 OLD = {"main": b"old main", "mask": b"old mask", "dropped": b"old"}
@@ -37,7 +37,7 @@ def shown(folder):
 
 
 def is_tidy(folder):
-    return not any(x.is_symlink() or x.name == HIDDEN for x in folder.rglob("*"))
+    return not any(x.is_symlink() or ".swap" in x.name for x in folder.rglob("*"))
 
 
 def before_each_call(patch, action):
@@ -126,3 +126,50 @@ def test_without_links_the_main_file_is_there_only_with_its_own(tmp_path, monkey
     for files in map(shown, left_by_kills(folder, NEW, monkeypatch)):
         assert files in (OLD, NEW) or "main" not in files
     assert shown(folder) == NEW and is_tidy(folder)
+
+
+def killed_among_links(tmp_path, monkeypatch, old, new):
+    """A folder in which the writer was killed just before its commit point."""
+    write(folder := tmp_path / "out", old)
+    return [each for each in left_by_kills(folder, new, monkeypatch) if shown(each) == old][-1]
+
+
+@pytest.mark.slow
+def test_without_locks_another_output_may_be_replaced_at_any_moment(tmp_path, monkeypatch):
+    """So are the parts of `prepare --part`, by hosts that don't see each other's locks."""
+
+    def write_other():
+        with whole_output(folder / "other") as output:
+            for name in "other", "other.mask":
+                output.open(folder / name).write(b"other")
+        assert shown(folder) in (OLD, NEW)
+
+    monkeypatch.setattr(fcntl, "flock", Mock(side_effect=OSError(errno.ENOSYS, "No locks")))
+    write(folder := tmp_path / "out", OLD)
+    with monkeypatch.context() as patch:
+        before_each_call(patch, write_other)
+        write(folder, NEW)
+    assert shown(folder) == NEW and is_tidy(folder)
+
+
+def test_a_file_that_was_renamed_after_a_kill_outlasts_the_next_writer(tmp_path, monkeypatch):
+    folder = killed_among_links(tmp_path, monkeypatch, OLD, NEW)
+    (folder / "main").rename(folder / "kept")
+    write(folder, NEW)
+    assert (folder / "kept").read_bytes() == OLD["main"]
+    assert shown(folder) == NEW and is_tidy(folder)
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="A relative link was moved.")
+def test_so_does_one_that_was_moved_to_another_folder(tmp_path, monkeypatch):
+    folder = killed_among_links(tmp_path, monkeypatch, OLD, NEW)
+    (folder / "main").rename(tmp_path / "kept")
+    write(folder, NEW)
+    assert (tmp_path / "kept").read_bytes() == OLD["main"]
+
+
+def test_a_writer_of_one_file_tidies_up_after_a_kill_too(tmp_path, monkeypatch):
+    folder = killed_among_links(tmp_path, monkeypatch, {"main": b"old"}, NEW)
+    with whole_output(folder / "main") as output:
+        output.open(folder / "main").write(b"third")
+    assert shown(folder) == {"main": b"third"} and is_tidy(folder)

@@ -6,7 +6,7 @@
 
 **Cause:** The old files were moved aside one by one, and then the new ones were moved in.
 
-**Fix:** On a disk, each name first becomes a symbolic link to its old file, through one shared link. One rename points that at the new files, and the names then become plain files again. The next writer in that folder tidies up after a kill. `swaps.py` has it.
+**Fix:** On a disk, each name first becomes a symbolic link to its old file, through one shared link. One rename points that at the new files, and the names then become plain files again. The next writer of that output tidies up after a kill. `swaps.py` has it.
 Exchanging two folders would be simpler, but an output shares its folder with the user's other files.
 
 **Test:** `tests/test_swaps.py` copies the folder before every call that changes it, and lets each call fail.

@@ -11,14 +11,19 @@ from collections.abc import Callable, Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 
-HIDDEN = ".samebits.swap"  # a folder with `old/`, `new/` and `now`
-
 
 class Swap:
-    """Use it only in a writer's turn at the `folder`. `sync` makes a folder's names durable."""
+    """Use it only in a writer's turn at the `folder`. `sync` makes a folder's names durable.
 
-    def __init__(self, folder: Path, sync: Callable[[Path], None]) -> None:
-        self._folder, self._hidden, self._sync = folder, folder / HIDDEN, sync
+    Each `output` has its own hidden folder, since writers take turns only where there are locks.
+    """
+
+    def __init__(self, folder: Path, output: str, sync: Callable[[Path], None]) -> None:
+        self._folder, self._sync = folder, sync
+        self._hidden = folder / f".{output}.swap"  # with `old/`, `new/` and `now`
+
+    def is_unsettled(self) -> bool:
+        return self._hidden.exists()
 
     def stage(self, old: Collection[Path], new: Mapping[Path, Path]) -> bool:
         """`new` has the file for each name. Returns False if the file system has no links."""
@@ -56,11 +61,24 @@ class Swap:
         finally:
             for _ in range(2):  # If both tries fail, the links work too.
                 with suppress(OSError):
-                    self.settle()
+                    self._settle()
 
-    def settle(self) -> None:
-        """Makes plain files of the links, which a killed writer may have left."""
-        if not self._hidden.exists():
+    def tidy_up(self) -> None:
+        """Settles what a killed writer has left. A user may have renamed its links since."""
+        names = self._names()
+        by_target = {self._target_of(name): name for name in names}
+        for folder in {self._folder / name.parent for name in names}:
+            for path in [each for each in folder.glob("*") if each.is_symlink()]:
+                name = by_target.get(os.readlink(path))
+                if name and path != self._folder / name and path.exists():
+                    (link := self._hidden / "link").unlink(missing_ok=True)
+                    os.link(self._hidden / "now" / name, link, follow_symlinks=False)
+                    link.replace(path)
+        self._settle()
+
+    def _settle(self) -> None:
+        """Makes plain files of the links."""
+        if not self.is_unsettled():
             return
         for name in (names := self._names()):
             path, file = self._folder / name, self._hidden / "now" / name

@@ -131,17 +131,18 @@ class Output:
         """For an output of several files. It lists in its turn, as another writer may be first."""
         self._list_earlier = list_earlier
 
-    def commit(self, main: Path) -> None:
+    def commit(self, main: Path, name: str) -> None:
         for file in self._files.values():
             file.flush()
             os.fsync(file.fileno())
         others = [path for path in dict.fromkeys([*self._files, *self._outdated]) if path != main]
-        if self._overwrite and not others:
+        swap = Swap(main.parent, name, _sync_if_possible)
+        if self._overwrite and not others and not swap.is_unsettled():
             self._hidden(main, "partial").replace(main)
             self._sync_folders()
             return
         with _turn_in(main.parent), _stops_deferred():
-            (swap := Swap(main.parent, _sync_if_possible)).settle()
+            swap.tidy_up()
             others += [path for path in self._list_earlier() if path not in (main, *others)]
             others = list(dict.fromkeys(others))
             earlier = [path for path in (main, *others) if path.is_symlink() or path.is_file()]
@@ -217,17 +218,17 @@ def written_meanwhile(path: object) -> Refused:
 
 
 @contextmanager
-def whole_output(main: Path, overwrite: bool = True) -> Iterator[Output]:
+def whole_output(main: Path, overwrite: bool = True, name: str | None = None) -> Iterator[Output]:
     """An output that replaces the earlier one at the block's end, or on any failure leaves it.
 
     `main` is the file without which no reader takes the others. Without `overwrite`, the output is
-    refused if any of its names is taken by then.
+    refused if any of its names is taken by then. It needs a `name` if its main file may vary.
     """
     try:
         with ExitStack() as stack:
             output = Output(stack, overwrite)
             yield output
-            output.commit(main)
+            output.commit(main, name or main.name)
     except OSError as error:
         kind = Unavailable if error.errno in _PASSING else Refused
         raise kind(f"Can't write {main}: {error.strerror or error}.") from None

@@ -47,7 +47,7 @@ def whole_output(
     file that only tells of the others, so that they are whole without it.
     """
     if isinstance(main, Path):
-        with userfiles.whole_output(main, overwrite) as output:
+        with userfiles.whole_output(main, overwrite, name) as output:
             yield output
         return
     try:
