@@ -11,3 +11,7 @@
 **Test:** `tests/fleet/table/test_table.py`: `test_an_owner_that_is_a_little_faster_than_usual_is_no_likelier_heir`. The first test is unchanged.
 
 **Cost:** A host that is up to a fifth faster than usual inherits no more than the others. That was not timed.
+
+**It came back** once slow leaves lowered the pace of a host that owns nothing, and the first test failed in 2 of 3 runs on crowded cores. Such a host had paces down to 0.97 on quieter ones.
+Now it counts as usual for heirs down to a pace of 0.7, so a rebuild may wait for a somewhat slower heir. That bound is a judgement, and was not timed.
+`test_a_host_that_owns_nothing_is_the_first_heir_unless_it_is_far_slower` holds the rule. The first test is unchanged again.

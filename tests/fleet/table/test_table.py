@@ -360,6 +360,21 @@ def test_an_owner_that_is_a_little_faster_than_usual_is_no_likelier_heir(monkeyp
     assert all(heirs([name]) == usual for name in set(usual))
 
 
+@pytest.mark.parametrize(("pace", "inherits"), [(0.999, True), (0.8, True), (0.5, False)])
+def test_a_host_that_owns_nothing_is_the_first_heir_unless_it_is_far_slower(pace, inherits):
+    world = running(hosts=2 * LEAVES)
+    while not (idle := world.hosts.keys() - {*owners(world)}):
+        world.join()
+        world.run(5)
+    before = owners(world)
+    lost = min({*before} - {world.leader}, key=before.count)
+    world.kill(lost)
+    while lost in owners(world):
+        world.table._paces.of = dict.fromkeys(idle, pace)
+        world.run(simulation.TICK)
+    assert (owners(world)[before.index(lost)] in idle) == inherits
+
+
 def test_a_leader_with_thousands_of_shards_rests_between_its_looks(monkeypatch):
     looks, place_shards = [], table.FleetTable._place_shards
     world = running()

@@ -31,6 +31,7 @@ ROLL_CALL = 0.2  # of its patience, for which a new leader waits to hear every h
 # Of an update's time. With fewer passes left for each host, they pause for it. That ends it sooner,
 # but leaves cores idle. See journal/calm-step.md.
 ENOUGH_PASSES = 0.5
+NEARLY_USUAL = 0.7  # the least pace at which a host that owns nothing is the first heir
 # A look takes about a fifth of this for each shard. A leader that never rests reads no heartbeat.
 REST_A_SHARD, SHARDS_WITHOUT_REST = 1e-4, 500
 
@@ -333,8 +334,14 @@ class FleetTable:
         """A joiner has no pace yet, so the usual one is the best that counts.
 
         Or any owner that was a little faster would inherit before a host that owns nothing.
+        For the same reason, such a host counts as usual if its leaves are only a little slower.
         """
-        return {x: min(n, self._hosts[x].host.cores) for x, n in self._paced_cores().items()}
+        owning, able = {each.host for each in self._owners.of}, {}
+        for name, paced in self._paced_cores().items():
+            cores = self._hosts[name].host.cores
+            is_usual = paced >= cores * (1 if name in owning else NEARLY_USUAL)
+            able[name] = cores if is_usual else paced
+        return able
 
     def _note_capacities(self) -> None:
         """If the first shards don't fit those, they get the even loads that the shapes allow."""
