@@ -41,6 +41,7 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 
 - [A host's arithmetic in the brief's job](a-hosts-arithmetic.md)
 - [Three machines that make the very same error](a-vote-of-three.md)
+- [Choosing the step](choosing-the-step.md)
 - [Commits beside full saves, and the way back from a large loss](commits-beside-saves.md)
 - [Which host holds up the job](holding-up.md)
 - [One reading of the job in force](job-in-force.md)
@@ -53,6 +54,8 @@ an experiment may run only at the commit that added it (`git log --diff-filter=A
 - [Beginning a step on prepared weights](step-ahead.md)
 - [The brief's job in a 12 s step](twelve-seconds.md)
 - [What the log says of a difference before a third host has settled it](unsettled-differences.md)
+- [What lockstep lost since its 13.0 s](what-lockstep-lost.md)
+- [Who computes and who owns, on uneven hosts](who-computes.md)
 
 ## Arithmetic and kernels
 

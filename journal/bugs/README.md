@@ -90,6 +90,7 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [A host that returned to a full fleet hung it](host_that_returns_to_a_full_fleet_hangs_it.md)
 - [A host that waited through a restore was refused](host_that_waits_through_a_restore_is_refused.md)
 - [A host's own reasons to end waited for other hosts](hosts_own_reasons_to_end_wait_for_a_leader.md)
+- [Hosts that start after an amendment queue at its files](hosts_queue_at_an_amendments_files.md)
 - [A fork forgot that its parent's machine had failed a self-test](idle_joiner_accuses_nobody.md)
 - [Restores that were paused, abandoned or mistyped](interrupted_restores_harm_the_run_or_a_later_restore.md)
 - [A kill among an output's renames left no whole output](kill_among_the_renames_leaves_no_whole_output.md)
@@ -118,6 +119,7 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [Orderly changes restarted the whole fleet](orderly_changes_restart_the_whole_fleet.md)
 - [An output in a bucket deleted a folder, and earlier versions](output_deleted_a_folder_and_old_versions.md)
 - [Outputs lost their encryption](outputs_lost_their_encryption.md)
+- [A packed job with experts took the slower step](packed_experts_take_the_slower_step.md)
 - [A run trained on three parts of four, or on parts of two wholes](parts_were_not_known_as_a_set.md)
 - [Tracing one step ended the fleet's step for good](past_trace_keeps_a_fleet_in_lockstep.md)
 - [A pattern left out a table that was a folder](pattern_left_out_a_table_folder.md)
@@ -144,6 +146,7 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [A fleet's slow leader stepped down only after its commit](slow_leader_finishes_its_commit_first.md)
 - [One slow link set the pace of the whole fleet](slow_link_sets_the_fleets_pace.md)
 - [A slow store had most hosts left out](slow_store_drops_the_fleets_hosts.md)
+- [A spare leaf ends the leader](spare_leaf_ends_the_leader.md)
 - [A split `generate` could be decrypted with the scratch store's secret](split_generate_is_readable_with_the_secret.md)
 - [A split `generate` kept the wrong text that a lost group had shown](split_generate_keeps_a_lost_groups_wrong_text.md)
 - [A leaf's spot checks held up its last frames](spot_checks_hold_up_a_leafs_last_frames.md)
@@ -158,6 +161,7 @@ The bugs of [release 0.8.0](#fixed-in-080) have a list of their own. A script so
 - [A stop forgot that a spot check had differed](stop_forgets_an_unsettled_difference.md)
 - [A stored graph's fork claimed rules that its nodes lacked](stored_graphs_fork_claims_the_newest_rules.md)
 - [A store's outage or stall was charged to a sound host](stores_outage_is_charged_to_a_sound_host.md)
+- [The swap of an output's files could lose them](swaps_of_outputs_lose_files.md)
 - [A run on text read masks that its replay didn't](text_run_read_masks_that_its_replay_did_not.md)
 - [A row with a tiny gradient never learned under integer sums](tiny_row_of_integer_sums_never_learns.md)
 - [A run's mark was misapplied to text and tables](token_mark_missed_text_and_tables.md)
