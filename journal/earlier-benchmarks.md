@@ -649,3 +649,29 @@ No reported save was lost when power was cut just after it, on loop devices unde
 
 A leaf counts for the part of it that lies in the timed stretch. The silent loss of half cost about 350 s. A step that met a silent loss and joins got the same digest when 26 calm hosts replayed it with another TP degree, which took 20 minutes.
 This is one run, at commit 72f5bbfc. There, each silent loss also had other hosts' leaves computed again, since frames got little of the disk. The journal has [the commands, and where the time went](real-9b-fleet.md).
+
+## A 2B fleet in 0.7.0
+
+These ran on Zen 5 hosts, at commit 1806fc97.
+
+The first three lines have Muon, the delay and 24 rows, on 6 to 16 hosts. The last is [the recipe](../docs/guides/spot-fleet.md): AdamW without the delay, with 96 rows, on 6 to 14 hosts.
+
+| | Minutes | Delivered share | Tokens/s | Share of calm steps |
+|---|--:|--:|--:|--:|
+| the fleet's step, in `int8-max` | 57 | **36%** | 1,126 | 44% |
+| the first part of that run | 24 | 36% | 1,320 | |
+| release 0.6.0 in lockstep and `int8-full`, through that part's changes on other hosts | 23 | **39%** | 1,387 | 51% |
+| the recipe, in `int8-full` | 24 | **49%** | 1,227 | 75%, in its only calm step |
+
+So **with two quick leaves for each host in a step, the fleet's step was slower than lockstep, even through changes.** Its changes cost less, but its calm steps were longer. On Zen 4 hosts, whose leaves took twice as long, [it was ahead](real-2b-fleet.md).
+The first line includes four minutes in which the store was full. Without them its share is 38%, and the calm share leaves them out.
+
+| Seconds that a change cost, against the same run's calm steps | The fleet's step | Release 0.6.0 |
+|---|--:|--:|
+| a join of one host | 5 | 12 |
+| a notice of 120 s for one | 19 | 65 |
+| a notice of 30 s for four | 11 | 73 |
+| a silent loss of two, with a join just after it | 49 | 120 |
+| a silent loss of three, with a join of six | 84 | |
+
+A stretch with that last change got the same digests when it was replayed in lockstep, with two stages and another TP degree. That run's first three steps, and the recipe's first two, equal those of `samebits reference` on other processors.

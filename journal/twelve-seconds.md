@@ -79,3 +79,82 @@ One machine can't hold five of these hosts, and has no links that share their co
 4. What do the silent loss of half of the 64 hosts, and a spot fleet's changes on 9 to 15, cost afterwards?
 
 The first three need all 64 hosts, since an owner's work, the tail and the store's load depend on their number.
+
+## What real hosts showed
+
+Three clusters ran the job, each with the store and links above. **All their hosts were Zen 4, and the processor can't be chosen.** A row takes them 12.5 s alone where Zen 5 takes 7.7, so the limit itself was over 12 s.
+Their ratios can't be compared with the 2.7 above: traffic and waits weigh less beside slower passes. So the first cluster measured the old code again. Every figure is from one run.
+
+| Cluster | Code | Steps | Seconds a step | Limit | Times the limit | Tokens/s |
+|--:|---|--:|--:|--:|--:|--:|
+| 1 | the fleet's step before, 3e633560 | 4 to 14 | 27.3 | 12.5 | 2.18 | 4,730 |
+| 1 | its lockstep | 4 to 10 | 24.2 | 12.5 | 1.93 | 5,330 |
+| 1 | 0.6.0's lockstep | 4 to 10 | 29.7 | 12.5 | 2.37 | 4,350 |
+| 2 | the fleet's step at c0ff4fda with a crash patched, on 62 hosts | 7 to 14 | 21.0 | 12.9 | 1.62 | 6,140 |
+| 3 | **the fleet's step after, 71773c4c** | 4 to 14 | **20.6** | 12.6 | **1.63** | 6,280 |
+| 3 | the same run, with a full save and a second try | 4 to 24 | 21.1 | 12.6 | 1.68 | 6,100 |
+| 3 | its lockstep | 4 to 12 | 23.5 | 12.6 | 1.87 | 5,490 |
+| 3 | the fleet's step in `int8-max` | 4 to 14 | 21.3 | 12.9 | 1.64 | 6,070 |
+
+The `int8-full` runs of today's arithmetic had equal digests in every step that two of them took, which is 1 to 15. Lockstep had every step saved, and was forced by `trace.first`.
+**Part of the gain is luck.** Other tenants took 12 core-seconds of a host's step in the first row and 6 in the fifth, and the worst host lost 3.9 cores against 1.1. Lockstep gained 3% between those clusters with next to no change, and the fleet's step 25%.
+0.6.0 lost 15 core-seconds to them where the row above it lost 9, so it only shows that [lockstep has lost nothing](what-lockstep-lost.md). `int8-max` saved 3.6 core-seconds of Muon, and no time.
+
+### The chain now
+
+These are means of steps 4 to 14, in seconds after the record of the step before last. The old run is in brackets.
+
+| Phase | Half | 90% | The last | The tail |
+|---|--:|--:|--:|--:|
+| a host has the weights | 2.0 (4.5) | 2.3 (5.2) | 2.8 (6.9) | 0.5 (1.7) |
+| a leaf is claimed | 3.2 (4.9) | 9.5 (10.5) | 15.7 (16.7) | 6.2 (6.2) |
+| a leaf has its first result | 22.8 (24.8) | 30.3 (33.9) | 33.6 (42.2) | 3.3 (8.3) |
+| an owner's totals are whole | 33.1 (43.5) | 33.5 (43.7) | 33.7 (45.2) | 0.2 (1.5) |
+| an owner has prepared its update | 37.1 (47.8) | 38.2 (49.0) | 40.4 (52.1) | 2.2 (3.1) |
+| the record is logged | | | 40.6 (52.5) | |
+| a host hears of the commit | 42.6 (57.5) | 42.6 (57.5) | 42.8 (57.5) | |
+
+| Of the hosts' time | Now | Before | Core-seconds a step | Now | Before | Lockstep |
+|---|--:|--:|---|--:|--:|--:|
+| in a leaf that counted | 88.1% | 62.7% | passes, where a solo row takes 100 | 110 | 114 | 96 |
+| in one that didn't | 4.1% | 9.8% | the owner's side and transfers | 21 | 26 | 27 |
+| waiting for weights | 2.5% | 15.5% | the kernel and the tunnel | 13 | 13 | 16 |
+| waiting for the commit | 2.8% | 8.0% | taken by other tenants | 6 | 12 | 7 |
+| between leaves | 2.6% | 4.0% | idle | 14 | 53 | 42 |
+
+The usual leaf took 18.0 s, and the slowest 1% 27.2. In steps 4 to 24, the last leaf was simply begun last 8 times, had been given out again 8 times, and was slower than others 4 times. One step's leaves were all done before the commit before it.
+
+Each change's own gain was measured on one machine or in the simulator, since a real run of each would have cost 65 core-hours and been lost in the tenants' noise:
+[the step ahead](step-ahead.md), [commits beside saves](commits-beside-saves.md), [who computes](who-computes.md), [late frames](late-frames.md), [a host's arithmetic](a-hosts-arithmetic.md) and [the choice of step](choosing-the-step.md).
+
+### Against the goals
+
+| | At least | Goal | Measured | |
+|---|--:|--:|--:|---|
+| the calm step, in times the limit | 2.0, and no slower than lockstep | 1.55 | 1.68, and 12% quicker than lockstep | met on Zen 4, and unknown on Zen 5 |
+| the 2B job on about a dozen hosts, through changes | 48% | 60% | 37.5%, or 49.9% for 8 minutes on the fleet's step from the start | **missed with no setting** |
+| the silent loss of half | 90 s | 60 s | 115 and about 120 s | **missed** |
+| any calm job on the step that samebits picks | no slower than lockstep | less | see [the choice](choosing-the-step.md) | missed for tiny models with long rows |
+
+### What stands in the way
+
+**Of 12 s: the cores.** They are now idle for 9% of a step. Beside its solo row, a host works 44 core-seconds and loses 6 to other tenants. With Zen 5's row of 61 that is about 110, or 14 s with no idle core, and its own work on coding and Muon is somewhat quicker.
+So I expect 15 to 17 s there; the fitted simulator gave 17.2. The largest parts that could go are the tunnel's 13, which a real network doesn't cost, Muon's 9, and 10 in the passes for coding and repeated leaves.
+The chain still has 6.6 s from the decision to the last update, of which the usual owner needs 3.3.
+
+**Of 48%: the move between the two steps, and then the cores.** The new choice begins this job in lockstep, whose calm steps took 35 and 41 s against 45. At the first loss it moved to the fleet's step, and the host whose record I read had its weights 190 s after that generation began.
+I had not expected that, and it came too late to change the source. That stretch cost 282 s, where a fleet that was already on the step lost 61 s to the same changes. Without those 221 s the share would have been about 45%.
+**So for a spot fleet with no `cluster.notice`, the new choice is worse than the old one, unless that loss comes after about half an hour.** Either the move must keep the hosts' weights and state, as lockstep's restarts do, or such a job must begin on the fleet's step.
+A second try of step 17 cost about 70 s more. Calm steps have 55 to 57% with cores that are 95% busy, and an owner's 80 core-seconds a step are the largest part that isn't passes.
+
+**Of 90 s: the store's bytes, and a tail.** The next generation began after about 24 s both times, where it had taken 43. Heirs then read half of the base and of a chain of 10 or 12 steps, from a store that gives 0.55 GB/s.
+In the first of the two, nine heirs in ten were done by 71 s, and one took until 109.
+
+### What went wrong on the way
+
+- The second cluster's leader [crashed in step 5](bugs/spare_leaf_ends_the_leader.md). I had left `--min-hosts` at 64, so 63 hosts waited for six minutes before I looked.
+- In the third, I amended `cluster.min_hosts` just after step 1. That brought a full save and a new generation, and step 2 took 120 s where it takes 76. I haven't looked into it.
+- Two of 60 steps after the second were computed twice, in three runs, each for one attention key matrix. The record doesn't say whether its sums were too large or too noisy.
+- The 9B job's memory and share were not measured again. Its share was only simulated.
+
+The three clusters cost 979 core-hours.
