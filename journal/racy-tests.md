@@ -106,3 +106,9 @@ The trap `no backups` stopped only those for late leaves, and not those for slow
 The fleet's schedule `commands 18` with 24 leaves failed once leaves went to the earliest finisher. The new timing drew other faults, which left 33 steps to one new host with no sum.
 Such a toy takes one leaf in each tick of 0.1 s, and misses a tick whenever its claim is late. It took 2.7 s a step before that change and 3.0 s after, each counted over 30 s, and the schedule allows 90 s in all.
 Nothing stalled, and no leaf was computed twice. Now each new step of such a lone host gives back the 2 s that its 20 extra leaves' ticks take. Every other schedule keeps the 90 s, and so does a stall.
+
+## A warning from an earlier test's garbage
+
+`test_even_if_only_the_backup_had_heard_of_it` failed in one run of CI, on source that had passed. The same check passed five times on the files that it left, so the run's state was right.
+The test took the first warning of any kind, and the garbage collector warns of an earlier test's open file whenever it happens to run. That cause is inferred, since the warning wasn't printed, but planted garbage gave the same failure.
+The test now takes the first `UserWarning`. One other test read all warnings in that way, and now leaves out the collector's.

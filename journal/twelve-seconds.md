@@ -127,6 +127,9 @@ The usual leaf took 18.0 s, and the slowest 1% 27.2. In steps 4 to 24, the last 
 Each change's own gain was measured on one machine or in the simulator, since a real run of each would have cost 65 core-hours and been lost in the tenants' noise:
 [the step ahead](step-ahead.md), [commits beside saves](commits-beside-saves.md), [who computes](who-computes.md), [late frames](late-frames.md), [a host's arithmetic](a-hosts-arithmetic.md) and [the choice of step](choosing-the-step.md).
 
+A small fleet on one machine gained nothing that can be told from noise. Four hosts of two ranks took 16 steps of a Llama 640 wide, with 4 layers and 7 rows, old and new in turn, and ended on one digest.
+The old code took 50.2, 42.9 and 48.1 s, and the new 41.7, 46.6 and 47.6 s. Their medians of CPU time were 872 and 823 s.
+
 ### Against the goals
 
 | | At least | Goal | Measured | |

@@ -73,7 +73,7 @@ def test_missing_and_unused_names_are_reported_and_bad_files_refused(tmp_path):
     needs.module("safetensors.numpy").save_file(arrays, file)
     with pytest.warns(UserWarning) as said:
         square(tmp_path, "run", weights=file)
-    missing, unused = (str(each.message) for each in said)
+    missing, unused = (str(each.message) for each in said if each.category is not ResourceWarning)
     assert "down.weight" in missing and "steps" in unused
     file.write_bytes(file.read_bytes()[:-3])
     for path in (file, tmp_path / "nowhere", tmp_path):

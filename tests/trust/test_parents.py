@@ -31,7 +31,8 @@ def cannot_tell(run):
     found = samebits.verify(run)
     with pytest.warns(UserWarning, match="Can't tell whether") as warned:
         samebits.state_dict(run)
-    return found.ok and found.unknown == samebits.status(run).unknown == str(warned[0].message)
+    said = str(warned.pop(UserWarning).message)  # Earlier tests' garbage may warn first.
+    return found.ok and found.unknown == samebits.status(run).unknown == said
 
 
 @pytest.fixture
