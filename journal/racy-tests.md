@@ -111,4 +111,4 @@ Nothing stalled, and no leaf was computed twice. Now each new step of such a lon
 
 `test_even_if_only_the_backup_had_heard_of_it` failed in one run of CI, on source that had passed. The same check passed five times on the files that it left, so the run's state was right.
 The test took the first warning of any kind, and the garbage collector warns of an earlier test's open file whenever it happens to run. That cause is inferred, since the warning wasn't printed, but planted garbage gave the same failure.
-The test now takes the first `UserWarning`. One other test read all warnings in that way, and now leaves out the collector's.
+The test now leaves out the collector's warnings, and so does one other that read all of them.

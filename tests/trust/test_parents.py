@@ -31,7 +31,8 @@ def cannot_tell(run):
     found = samebits.verify(run)
     with pytest.warns(UserWarning, match="Can't tell whether") as warned:
         samebits.state_dict(run)
-    said = str(warned.pop(UserWarning).message)  # Earlier tests' garbage may warn first.
+    # Earlier tests' garbage may warn first.
+    said = next(str(each.message) for each in warned if each.category is not ResourceWarning)
     return found.ok and found.unknown == samebits.status(run).unknown == said
 
 
